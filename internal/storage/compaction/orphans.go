@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -17,7 +18,7 @@ const ancestorInterval = 5 * time.Minute
 // responsible for every range that starts within its own: its failed or late uploads, the ancestors
 // with the same first hash, and the ranges of earlier generations. The search repeats, because a PUT
 // can arrive long after it timed out.
-func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error {
+func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) (err error) {
 	now := c.options.Runtime.Elapsed()
 	manifest, history := current.Manifest(), c.options.History
 	if isDeleteListFull(manifest, c.options.Trees.GetLayout()) {
@@ -40,13 +41,22 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		return err
 	}
 	// Erasures wait for an ancestor's keys, so those do not wait for the fence, which takes one more publication.
-	keys, defersOwnKeys := others.keys, len(others.keys) > 0
-	if !defersOwnKeys {
-		var err error
-		if keys, err = c.findOwnOrphans(ctx, own, fence); err != nil {
-			return err
-		}
+	// Their edit has the fence instead, so no own key is deferred by more than one search.
+	edit, defersOwnKeys := format.NewEdit(manifest), len(others.keys) > 0
+	if err := own.finishBatch(); err != nil {
+		return err
 	}
+	ownKeys := own.listFencedKeys()
+	if needsFence := len(ownKeys) < len(own.keys); needsFence && defersOwnKeys {
+		edit.Fence = fence
+	} else if needsFence {
+		ownKeys, err = c.findOwnOrphans(ctx, own, fence)
+	}
+	if err != nil {
+		return err
+	}
+	keys := slices.Concat(others.keys, ownKeys)
+	edit.OrphanKeys = keys[:min(len(keys), maxOrphanCount)]
 	// An orphan can hold removed bytes, so the next search and its deletes must end within the stage too.
 	interval := min(orphanInterval, c.options.schedule.CollectionStage-c.options.schedule.JobDuration)
 	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount ||
@@ -62,7 +72,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	history.clearDueTime(manifest, orphanSearch)
 	c.hasSearched.Store(true)
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
-	if err := c.collectOrphans(ctx, manifest, keys, len(others.keys) > 0); err != nil {
+	if err := c.collectOrphans(ctx, edit, others.keys); err != nil {
 		return err
 	}
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys)
@@ -112,20 +122,16 @@ func (c *collector) listKeys(
 	return err
 }
 
-// collectOrphans puts the first maxOrphanCount of keys on the delete list.
-func (c *collector) collectOrphans(
-	ctx context.Context, manifest *format.Manifest, keys []string, hasAncestorKeys bool,
-) error {
-	if len(keys) == 0 {
+// collectOrphans commits edit unless it has no orphans, and then deletes ancestorKeys, which are among them.
+func (c *collector) collectOrphans(ctx context.Context, edit *formatpb.Edit, ancestorKeys []string) error {
+	if len(edit.OrphanKeys) == 0 {
 		return nil
 	}
-	edit := format.NewEdit(manifest)
-	edit.OrphanKeys = keys[:min(len(keys), maxOrphanCount)]
-	if err := c.partition.CommitEdit(ctx, edit); err != nil || !hasAncestorKeys {
+	if err := c.partition.CommitEdit(ctx, edit); err != nil {
 		return err
 	}
 	// A split discards the delete list, so each one could make an ancestor's keys miss another collection.
-	return c.deleteKeys(ctx, edit.OrphanKeys)
+	return c.deleteKeys(ctx, ancestorKeys)
 }
 
 // findOwnOrphans commits fence before it trusts candidates: an edit of a finished job could still be
@@ -133,9 +139,6 @@ func (c *collector) collectOrphans(
 func (c *collector) findOwnOrphans(
 	ctx context.Context, candidates *referenceFilter, fence *formatpb.KeyPosition,
 ) ([]string, error) {
-	if err := candidates.finishBatch(); err != nil || len(candidates.keys) == 0 {
-		return nil, err
-	}
 	edit := format.NewEdit(candidates.current.Manifest())
 	edit.Fence = fence
 	if err := c.partition.CommitEdit(ctx, edit); err != nil {
@@ -212,6 +215,15 @@ func (f *referenceFilter) finishBatch() error {
 	}
 	f.batch = tree.ObjectSet{}
 	return nil
+}
+
+// listFencedKeys returns the keys that no later edit of the tree can add.
+func (f *referenceFilter) listFencedKeys() []string {
+	manifest := f.current.Manifest()
+	return slices.DeleteFunc(slices.Clone(f.keys), func(key string) bool {
+		id, _, _ := format.ParseObjectKey(key)
+		return id.Generation == manifest.Generation && format.ComparePositions(id.GetPosition(), manifest.Fence) >= 0
+	})
 }
 
 func collectListedKeys(manifest *format.Manifest) map[string]bool {

@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,7 +56,7 @@ func TestAncestorKeysDoNotWaitForFence(t *testing.T) {
 					return
 				}
 				fenceCount++
-				if key := c.FindBytes([][]byte{content}); key != "" {
+				if key := c.FindBytes([][]byte{content}); key != "" && !slices.Contains(edit.OrphanKeys, key) {
 					t.Errorf("the fence precedes the deletion of the ancestor's key %q", key)
 				}
 			}})
@@ -68,6 +69,37 @@ func TestAncestorKeysDoNotWaitForFence(t *testing.T) {
 			}
 			if fenceCount != 1 {
 				t.Errorf("the searches committed %d fences, expected 1", fenceCount)
+			}
+		})
+	})
+}
+
+func TestOwnOrphanIsListedAlthoughEachSearchFindsAncestorKeys(t *testing.T) {
+	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		c.runWithoutMaintainers(func() {
+			parent := c.Partitions[0].GetManifest()
+			c.Split(0)
+			for _, half := range c.Partitions[:2] {
+				c.Check(half.Publish())
+			}
+			left := c.Partitions[0]
+			c.putOrphan(left.GetManifest(), []byte("own"))
+			ownID := format.ObjectID{Range: format.GetRange(left.GetManifest()), Generation: parent.Generation}
+			maintainer := NewMaintainer(c.getOptions(), left)
+			for index, isFenced := range []bool{false, true} {
+				ancestorID := format.ObjectID{Range: format.GetRange(parent), Generation: parent.Generation}
+				ancestorID.Sequence = uint64(index)
+				c.Check(c.Store.Put(context.Background(), ancestorID.GetDataKey(), []byte("ancestor")))
+				c.AdvanceTime(maintainer.options.schedule.CheckInterval)
+				current, err := left.AcquireTree(context.Background())
+				c.Check(err)
+				c.Check(maintainer.collector.searchOrphans(context.Background(), current))
+				current.Release()
+				isListed := collectListedKeys(left.GetManifest())
+				if !isListed[ancestorID.GetDataKey()] || isListed[ownID.GetDataKey()] != isFenced {
+					t.Errorf("search %d listed %v, expected the ancestor's key, and the own key = %t",
+						index, isListed, isFenced)
+				}
 			}
 		})
 	})
