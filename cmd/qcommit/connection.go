@@ -49,6 +49,12 @@ func (f *connectionFlags) register(command *cobra.Command) {
 		"timeout of each request, with its retries")
 }
 
+// removeDefaultTimeout follows register in a command whose request can take longer than client.DefaultTimeout.
+func (f *connectionFlags) removeDefaultTimeout(command *cobra.Command) {
+	f.requestTimeout = 0
+	command.Flags().Lookup("request-timeout").DefValue = f.requestTimeout.String()
+}
+
 // loadOptions reads the token and certificate files.
 func (f *connectionFlags) loadOptions() (client.Options, error) {
 	options := client.Options{Endpoints: f.endpoints, Token: f.token, Timeout: f.requestTimeout}

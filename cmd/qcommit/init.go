@@ -58,6 +58,7 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
+	flags.removeDefaultTimeout(command)
 	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 0,
 		"initial partition count (default: up to four per node)")
 	command.Flags().BoolVar(&request.Restore, "restore", false,

@@ -57,6 +57,7 @@ func newRecoverCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
+	flags.removeDefaultTimeout(command)
 	command.Flags().BoolVar(&request.Force, "force", false, "accept the possible loss of acknowledged commits")
 	command.Flags().BoolVar(&request.FromBucket, "from-bucket", false,
 		"continue from the content of the bucket, as a new cluster on the same nodes")

@@ -42,6 +42,7 @@ func newSplitCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
+	flags.removeDefaultTimeout(command)
 	command.Flags().StringVar(&sessionID, "session", "", "split the partition that holds this session")
 	return command
 }
