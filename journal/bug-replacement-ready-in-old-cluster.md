@@ -6,4 +6,5 @@
 - **Fix:** while the format version is 0, a node that was no voter probes the voters itself. It is ready once every group has three that answer.
 - **Cost:** in such a cluster, a restarted node without replicas waits too. The state is in memory: a node that restarts in the middle
   of its rebuild waits only for the groups that are assigned to it by then.
-- **Test:** `TestLegacyJoinWaitsUntilEveryVoterAnswers`.
+- **Tests:** `TestLegacyJoinWaitsUntilEveryVoterAnswers` calls only the check. `TestNewNodeIsNotReadyUnderAControllerThatSetsNoJoiningState`
+  also fails if readiness omits it.

@@ -125,3 +125,21 @@ func TestLegacyJoinWaitsUntilEveryVoterAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestNewNodeIsNotReadyUnderAControllerThatSetsNoJoiningState(t *testing.T) {
+	runMixedCluster(t, 0, func(c *testCluster, old *machine) {
+		old.kill()
+		for _, m := range c.machines {
+			m.editMessage = func(message *controllerpb.ControlMessage) {
+				for _, record := range message.GetReportReply().GetUpdate().GetNodes() {
+					record.IsJoining = false
+				}
+			}
+		}
+		c.addMachines(1)
+		added := c.machines[3].node
+		c.sleep(10 * time.Second)
+		c.expectError(added.GetReadiness(), "three live replicas")
+		c.waitForStatus("readiness", 3*time.Minute, func(*pb.ClusterStatus) bool { return added.GetReadiness() == nil })
+	})
+}

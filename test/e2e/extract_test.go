@@ -1,15 +1,22 @@
 package e2e
 
 import (
+	"bufio"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func TestExtractListsNoRemovalThatUndoesFlushedCommits(t *testing.T) {
@@ -45,7 +52,8 @@ func TestExtractListsNoRemovalThatUndoesFlushedCommits(t *testing.T) {
 	}
 }
 
-func TestExtractOmitsClearedMetadataAndRefusesUnrelatedStore(t *testing.T) {
+// startFixtureWithUnflushedMetadata stops the nodes, and returns the arguments that extract copies of their logs.
+func startFixtureWithUnflushedMetadata(t *testing.T) (*fixture, []string) {
 	f := startFixture(t, "--flush-interval=1h")
 	f.flushAll()
 	f.Store.Pause() // No flush releases the commit.
@@ -58,6 +66,44 @@ func TestExtractOmitsClearedMetadataAndRefusesUnrelatedStore(t *testing.T) {
 		requireNoError(t, os.CopyFS(path, os.DirFS(filepath.Join(node.DataDirectory, "wal"))))
 		arguments = append(arguments, path)
 	}
+	return f, arguments
+}
+
+func TestExtractOutlastsAStoreOutage(t *testing.T) {
+	f, arguments := startFixtureWithUnflushedMetadata(t)
+	storeURL, err := url.Parse(f.StoreURL)
+	requireNoError(t, err)
+	query := storeURL.Query()
+	endpoint, err := url.Parse(query.Get("endpoint"))
+	requireNoError(t, err)
+	var isOutageOver atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, format.ManifestPrefix) && !isOutageOver.Load() {
+			writer.WriteHeader(http.StatusInternalServerError)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	query.Set("endpoint", proxy.URL)
+	storeURL.RawQuery = query.Encode()
+	var output, errorOutput strings.Builder
+	command := exec.CommandContext(f.ctx, executable, append(arguments, "--store", storeURL.String())...)
+	command.Stdout = &output
+	errorPipe, err := command.StderrPipe()
+	requireNoError(t, err, command.Start())
+	for lines := bufio.NewScanner(errorPipe); lines.Scan(); {
+		errorOutput.WriteString(lines.Text() + "\n")
+		isOutageOver.Store(strings.Contains(errorOutput.String(), "retrying for up to"))
+	}
+	if err := command.Wait(); err != nil || !isOutageOver.Load() {
+		t.Fatalf("extract printed %q and returned %v, expected a retry and no error", errorOutput.String(), err)
+	}
+	requireSubstring(t, output.String(), "secret")
+}
+
+func TestExtractOmitsClearedMetadataAndRefusesUnrelatedStore(t *testing.T) {
+	f, arguments := startFixtureWithUnflushedMetadata(t)
 	requireSubstring(t, string(f.runCommand(append(arguments, "--store", f.StoreURL)...)), "secret")
 	for _, node := range f.Nodes {
 		requireNoError(t, node.Start())
