@@ -6,5 +6,6 @@
 - **Cause:** only the backup's record shows the loss, and the commands only printed it.
 - **Fix:** `verify` lists the record's `outdated_partitions` as problems, and `export` fails after its output.
 - **Cost:** the record names no session, so the export also fails with a `--prefix` or `--shard` that is not affected.
-- **Limit:** the restores of such a backup still succeed with the warning.
+- **Restores** also exited with 0, so a script could bring deleted sessions back unnoticed. `backup restore` now needs `--allow-missing-data`
+  (`TestCorruptManifestIsReplacedByAnOlderState`), and `restore-sessions` fails after it has written the sessions.
 - **Test:** `e2e`: `TestEveryReaderReportsTheLossOfTheNewestManifest`, which had required status 0.

@@ -8,5 +8,8 @@
   use a copy if the bucket shows no later change. `verify` and `backup` still report the lost manifest. A lossless restore no longer
   warns of `data_loss`, and the version counter of a partition that starts empty also exceeds that of its unusable copy.
 - **Cost:** more reads, only for ranges without a readable manifest.
-- **Not covered:** the change feed and `extract --store` fail until the manifest is published again.
-- **Tests:** `TestReadersUseCopiesOfAdjacentLostManifests`, `TestFirstBackupUsesTheCopyOfALostManifest`.
+- **Omitted at first:** the change feed and `extract --store` failed until the manifest was published again, and now use the copy too.
+  A backup listed a partition from a current copy as outdated, so `export --backup` and `verify --backup` failed for a complete backup.
+  That damage is now among its `other_problems`, unless the previous backup has a newer manifest than the copy.
+- **Tests:** `TestReadersUseCopiesOfAdjacentLostManifests`, `TestFirstBackupUsesTheCopyOfALostManifest`,
+  `TestFeedUsesOnlyCurrentCopyOfDamagedManifest`.

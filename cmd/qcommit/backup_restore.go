@@ -58,7 +58,8 @@ func newBackupRestoreCommand() *cobra.Command {
 	registerBackupID(command, &backupID)
 	registerLeaseFlag(command, &omitsLease)
 	flags.registerCopy(command, "`URL` of an empty prefix, the store of the new cluster")
-	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false, "finish even if objects are damaged")
+	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false,
+		"finish even if objects are damaged or partitions are outdated")
 	command.Flags().BoolVar(&isDrill, "drill", false, "the original cluster stays in use; leave no note in --from")
 	return command
 }
@@ -142,6 +143,9 @@ func (f *restoreSessionsFlags) run(command *cobra.Command) error {
 	case progress.ErrorCount.Load() > 0:
 		return fmt.Errorf("%d sessions were not restored; delete them first or pass --add-prefix; %s",
 			progress.ErrorCount.Load(), describeProgress())
+	case len(summary.OutdatedPartitions) > 0:
+		return fmt.Errorf("the restored sessions can be outdated, because backup %s lacks flushed commits or "+
+			"deletes; %s", summary.ID, describeProgress())
 	}
 	return f.printResult(command, map[string]any{
 		"created_session_count":  progress.CreatedSessionCount.Load(),

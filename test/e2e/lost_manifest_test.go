@@ -67,6 +67,8 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 	for _, name := range []string{"verify", "export"} {
 		requireReport(true, []string{cause}, name, "--store", backupURL, "--backup=latest")
 	}
+	requireReport(true, []string{cause, "--allow-missing-data"},
+		"backup", "restore", "--from", backupURL, "--backup=latest", "--to", f.formatStoreURL("qcommit/restored"))
 	restore := []string{"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
 	// Without its data object, the restore cannot adopt the flush.
 	store, keys := f.listStoreKeys()
@@ -84,6 +86,8 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 	f.requireMessages(continued, "a")
 	f.requireMessages("other partition", "a")
 	f.runCommand("verify", "--store", f.StoreURL)
+	requireReport(true, []string{cause, "1 sessions created"}, "backup", "restore-sessions", "--from", backupURL,
+		"--backup=latest", "--session", deleted, "--add-prefix=copy/", "--endpoints", f.GetEndpoints()[0])
 }
 
 func TestRestoreAdoptsAFlushWithoutManifest(t *testing.T) {

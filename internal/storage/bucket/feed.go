@@ -102,7 +102,7 @@ type Feed struct {
 // after an error. Damage stops only its own partition, before the first session that needs the damaged bytes.
 func (f *Feed) ReadChanges(ctx context.Context) error {
 	f.lock = sched.NewSemaphore(f.Runtime, 1)
-	manifests, err := LoadManifests(ctx, f.Store, format.AllHashes)
+	manifests, err := loadManifestsOrCopies(ctx, f.Runtime, f.Store, format.AllHashes)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func (f *Feed) AdoptFlushes(ctx context.Context, unpublished []UnpublishedChange
 	if len(unpublished) == 0 {
 		return nil, nil
 	}
-	manifests, err := LoadManifests(ctx, f.Store, format.AllHashes)
+	manifests, err := loadManifestsOrCopies(ctx, f.Runtime, f.Store, format.AllHashes)
 	if err != nil {
 		return nil, err
 	}

@@ -24,11 +24,11 @@ type StoredHead struct {
 func ReadHeads(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange format.HashRange, sessionIDs []string,
 ) (map[string]StoredHead, error) {
-	state, err := LoadOverlappingState(ctx, store, hashRange)
+	manifests, err := loadManifestsOrCopies(ctx, runtime, store, hashRange)
 	if err != nil {
 		return nil, err
 	}
-	heads, manifests := map[string]StoredHead{}, state.Manifests
+	heads := map[string]StoredHead{}
 	for attemptCount := 1; len(manifests) > 0; manifests = manifests[1:] {
 		file, err := addManifestHeads(ctx, runtime, store, manifests[0], sessionIDs, heads)
 		if err == nil {

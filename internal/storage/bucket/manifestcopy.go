@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -91,6 +92,29 @@ func LoadCurrentCopy(
 		return nil, err
 	}
 	return copied, nil
+}
+
+// loadManifestsOrCopies returns the manifests that overlap hashRange, with a current copy for each unreadable one.
+func loadManifestsOrCopies(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange format.HashRange,
+) ([]*format.Manifest, error) {
+	state, err := LoadOverlappingState(ctx, store, hashRange)
+	if !tree.IsDamage(err) {
+		return state.Manifests, err
+	}
+	manifests, lostRanges, err := LoadReadableManifests(ctx, store)
+	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
+		return !hashRange.OverlapsRange(format.GetRange(manifest))
+	})
+	for index, manifest := range manifests {
+		if damage := lostRanges[format.GetRange(manifest)]; damage != nil {
+			manifests[index], err = LoadCurrentCopy(ctx, runtime, store, format.GetRange(manifest))
+			if manifests[index] == nil {
+				return nil, cmp.Or(err, damage)
+			}
+		}
+	}
+	return manifests, err
 }
 
 // selectOverlappingIDs returns the newest first.

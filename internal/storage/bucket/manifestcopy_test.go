@@ -3,6 +3,8 @@ package bucket_test
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -76,6 +78,12 @@ func TestReadersUseCopiesOfAdjacentLostManifests(t *testing.T) {
 			}
 			if sessionCount := len(c.Export("")); sessionCount != 40 {
 				t.Errorf("%v: the export has %d sessions, expected 40", lostIndexes, sessionCount)
+			}
+			heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, format.AllHashes,
+				slices.Sorted(maps.Keys(c.Export(""))))
+			maps.DeleteFunc(heads, func(_ string, head bucket.StoredHead) bool { return head.NextIndex != 1 })
+			if err != nil || len(heads) != 40 {
+				t.Errorf("%v: ReadHeads returned %d heads and error %v, expected 40", lostIndexes, len(heads), err)
 			}
 			c.RestoreAllowingLostManifests()
 			c.CheckTrees()

@@ -125,6 +125,7 @@ func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) 
 		return err
 	}
 	if len(parts) == 1 {
+		damage = fmt.Errorf("partition %v: %w", hashRange, damage)
 		return errors.Join(v.recordDamage(damage), v.verifyCopy(ctx, hashRange))
 	}
 	for _, part := range parts {

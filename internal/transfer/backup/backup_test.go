@@ -105,8 +105,13 @@ func (f *fixture) exportSessions(store objstore.Store) map[string]string {
 
 func (f *fixture) requireRestore(id string, expected map[string]string) {
 	f.Helper()
+	f.requireRestoreWithOptions(id, RestoreOptions{}, expected)
+}
+
+func (f *fixture) requireRestoreWithOptions(id string, options RestoreOptions, expected map[string]string) {
+	f.Helper()
 	target, before := memstore.New(), f.readObjects(f.repository)
-	_, err := RestoreCluster(f.ctx, f.repository, target, id, RestoreOptions{}, &Progress{})
+	_, err := RestoreCluster(f.ctx, f.repository, target, id, options, &Progress{})
 	f.Check(err)
 	if len(expected) == 0 || !maps.Equal(f.exportSessions(target), expected) {
 		f.Fatalf("the restore of backup %s differs from the %d expected sessions", id, len(expected))

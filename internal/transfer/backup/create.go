@@ -147,6 +147,7 @@ func copyState(ctx context.Context, source objstore.Store, job copyJob) (*record
 		return nil, fmt.Errorf("%w; the backup is incomplete, and repeating the command resumes it", err)
 	}
 	created := newRecord(startTime, copied)
+	created.OtherProblems = append(created.OtherProblems, job.sourceProblems...)
 	for hashRange, damage := range job.lostRanges {
 		description := "the newest manifest is unreadable"
 		if slices.ContainsFunc(created.OmittedRanges, hashRange.OverlapsRange) {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -204,12 +203,10 @@ func TestFirstBackupUsesTheCopyOfALostManifest(t *testing.T) {
 		for _, object := range f.ListObjects(format.ManifestPrefix) {
 			f.DamageObject(object.Key, damage)
 		}
-		summary, target := f.createBackup(), memstore.New()
-		options := RestoreOptions{AllowsDamage: true}
-		_, err := RestoreCluster(f.ctx, f.repository, target, summary.ID, options, &Progress{})
-		f.Check(err)
-		if !reflect.DeepEqual(f.exportSessions(target), expected) || len(summary.OutdatedPartitions) != 1 {
-			t.Errorf("%s: the backup %+v lacks sessions or does not report the lost manifest", damage, summary)
+		summary := f.createBackup()
+		if len(summary.OutdatedPartitions) != 0 || len(summary.OtherProblems) != 1 {
+			t.Errorf("%s: the backup is %+v, expected the lost manifest only in OtherProblems", damage, summary)
 		}
+		f.requireRestore(summary.ID, expected)
 	}
 }

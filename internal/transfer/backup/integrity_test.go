@@ -188,7 +188,9 @@ func TestCorruptManifestIsReplacedByAnOlderState(t *testing.T) {
 				t.Fatalf("backup = %+v, %v; expected one outdated partition", summary, err)
 			}
 		})
-		f.requireRestore(LatestID, expected)
+		_, err := RestoreCluster(f.ctx, f.repository, memstore.New(), LatestID, RestoreOptions{}, &Progress{})
+		f.requireError(err, "lacks flushed commits or deletes")
+		f.requireRestoreWithOptions(LatestID, RestoreOptions{AllowsDamage: true}, expected)
 	}
 }
 

@@ -68,8 +68,15 @@ func (r *record) listManifestsAndPlaceholders() []*format.Manifest {
 	return manifests
 }
 
-// setReadableSource sets source and lostRanges. Each such range gets its newest readable state in source or previous,
-// or else a placeholder.
+func (r *record) hasSuccessor(manifest *format.Manifest) bool {
+	id := format.GetManifestID(manifest)
+	return slices.ContainsFunc(r.manifests, func(own *format.Manifest) bool {
+		return format.GetRange(own).OverlapsRange(id.Range) && format.GetManifestID(own).Compare(id) > 0
+	})
+}
+
+// setReadableSource sets source, lostRanges and sourceProblems. Each range without a readable manifest gets its newest
+// readable state in source or previous, or else a placeholder.
 func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, previous *record) (err error) {
 	j.source = source
 	if _, j.lostRanges, err = bucket.LoadReadableManifests(ctx, source); err != nil || len(j.lostRanges) == 0 {
@@ -91,7 +98,12 @@ func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, 
 		if err != nil {
 			return err
 		}
+		if copied != nil && !previous.hasSuccessor(copied) {
+			delete(j.lostRanges, hashRange)
+			j.sourceProblems = append(j.sourceProblems, fmt.Sprintf("source: partition %v: %v", hashRange, damage))
+		}
 	}
+	slices.Sort(j.sourceProblems)
 	j.source = readable
 	manifests, err := bucket.LoadManifests(ctx, readable, format.AllHashes)
 	if err == nil && len(slices.DeleteFunc(manifests, isPlaceholder)) == 0 {

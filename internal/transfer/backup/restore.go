@@ -16,7 +16,7 @@ const restoreKey = bucket.UnfinishedRestoreKey
 // RestoreOptions configure RestoreCluster.
 type RestoreOptions struct {
 	CopyOptions
-	// AllowsDamage completes the restore of a backup with damaged objects.
+	// AllowsDamage completes the restore of a backup with damaged objects or outdated partitions.
 	AllowsDamage bool
 	// OmitsLease is the parameter of AcquireRestoreLease.
 	OmitsLease bool
@@ -40,6 +40,10 @@ func RestoreCluster(
 	if len(stored.OmittedRanges) > 0 && !options.AllowsDamage {
 		return Summary{}, fmt.Errorf("backup %s lacks the partitions %v; pass --allow-missing-data to restore the "+
 			"others", stored.ID, stored.OmittedRanges)
+	}
+	if len(stored.OutdatedPartitions) > 0 && !options.AllowsDamage {
+		return Summary{}, fmt.Errorf("backup %s lacks flushed commits or deletes (%s); restore another backup, or "+
+			"pass --allow-missing-data to restore that older state", stored.ID, stored.OutdatedPartitions[0])
 	}
 	source, err := stored.openView(ctx, repository)
 	if err != nil {

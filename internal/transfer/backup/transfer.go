@@ -85,6 +85,8 @@ type copyJob struct {
 	verifiedEntries []*catalogEntry
 	// lostRanges holds the damage of each range whose newest manifest source replaces by an older one.
 	lostRanges map[format.HashRange]error
+	// sourceProblems describes each unreadable manifest that source replaces by its current copy.
+	sourceProblems []string
 	// checkIsUnfinished returns errCopyFinished once any process has completed the job.
 	checkIsUnfinished func(context.Context) error
 }

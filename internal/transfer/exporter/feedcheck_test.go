@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
@@ -44,6 +45,25 @@ func TestFeedDeliversUploadedFlushBeforeItsManifest(t *testing.T) {
 			t.Errorf("after the loss of a published manifest the error is %v, expected ErrHistoryReplaced", err)
 		}
 	})
+}
+
+func TestFeedUsesOnlyCurrentCopyOfDamagedManifest(t *testing.T) {
+	for _, damage := range treetest.Damages {
+		runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+			appendAndFlush(c, "a", "b")
+			consumer.requireConvergence()
+			c.Delete("a")
+			appendAndFlush(c, "b", "c")
+			c.Check(bucket.RefreshManifestCopy(t.Context(), c.Store, c.Partitions[0].GetManifest()))
+			for _, object := range c.ListObjects(format.ManifestPrefix) {
+				c.DamageObject(object.Key, damage)
+			}
+			consumer.requireConvergence()
+			appendAndFlush(c, "d")
+			deleteNewestManifestAndData(c, "d")
+			consumer.requireError("manifests/")
+		})
+	}
 }
 
 // deleteNewestManifestAndData leaves a flush that cannot be adopted.
