@@ -176,8 +176,10 @@ func (p *partition) startCheck() {
 	}
 	s.lastNumber = s.requestCheck()
 	s.isChecking, s.lastCheckAt = true, m.host.Now()
+	wasPublicationPending := p.isPublicationPending
 	m.startTask(func() {
 		result := m.compareWithBucket(m.ctx, lineage, f != nil)
+		result.wasPublicationPending = wasPublicationPending
 		m.host.Post(func() {
 			s.isChecking = false
 			p.finishCheck(result)
@@ -191,7 +193,9 @@ type checkResult struct {
 	// isBehind is true if the published manifest is missing. gap is empty if it can be published again.
 	isBehind bool
 	gap      string
-	err      error
+	// wasPublicationPending is true if no PUT of that manifest was confirmed at the start, so its absence is no loss.
+	wasPublicationPending bool
+	err                   error
 }
 
 func (p *partition) finishCheck(result checkResult) {
@@ -243,7 +247,7 @@ func (l *leaderLineage) reportCheck(result checkResult) {
 		p.logger.Error("the bucket is older than the log; flushes and deletions are suspended", "cause", result.gap)
 	}
 	needsRepublication := result.isBehind && result.gap == ""
-	if needsRepublication && !l.needsRepublication {
+	if needsRepublication && !l.needsRepublication && !result.wasPublicationPending {
 		key := format.GetManifestID(p.published).GetKey()
 		p.logger.Warn("the published manifest is missing or corrupt; publishing again", "key", key)
 		p.manager.metrics.republications.Inc()
