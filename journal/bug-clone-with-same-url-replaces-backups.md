@@ -9,4 +9,5 @@
 - **Test:** `TestCloneAtTheSameLocationIsRefused`.
 - **Not covered:** A snapshot of the store's disks that has the same URL, and is restored after the state of the newest backup, has the
   keys, content and times of a restore in place. No reader can distinguish them. Requiring the flag from every new cluster was rejected,
-  because it would stop scheduled backups after each restore.
+  because it would stop scheduled backups after each restore. The original's next backup fails with status 1:
+  `test/knownbugs/recovery/clone-on-store-snapshot-replaces-backups.py`, which is expected to fail.

@@ -9,4 +9,8 @@
 - **Cost:** two GETs per flush, or up to four with more than three nodes, and about 70 bytes per report and reply. A deleted manifest can delay all flushes until its leader publishes it again.
 - **Remaining:** a node accepts a copy that has the last publications that it knows. Those of other nodes reach it within two report
   intervals, normally 2 s. An endpoint that alternates between single calls also escapes the check.
+  `test/knownbugs/recovery/store-failback-loses-flush.py` shows the first case, and is expected to fail. After the return to the original,
+  status reports `bucket_behind_log`, and the copy has the objects.
+- **No complete fix exists:** asking all nodes before each flush would close those 2 s, but one silent node would stop all flushes. A copy
+  that is current at the failover would still be accepted, and must be: it gives the same responses as the original.
 - **Tests:** `TestFailoverToOutdatedBucketLosesNoCommit`, `TestNodeWithoutOutdatedPartitionDetectsFailover`.
