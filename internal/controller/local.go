@@ -189,6 +189,7 @@ func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
 			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
 			LastTerm: status.LastTerm, UnappliedMembership: status.UnappliedMembership,
 			AppliedIndex: status.AppliedIndex, LaggingNodeIds: status.LaggingNodeIDs,
+			DisconnectedNodeIds:      status.DisconnectedNodeIDs,
 			HasUnpublishedGeneration: partitionReport.HasUnpublishedGeneration,
 			IsManifestStored:         r.partitions.IsManifestStored(partitionReport.FirstHash),
 		}})

@@ -27,8 +27,9 @@ const (
 type peer struct {
 	catchUpWindow catchUpWindow
 
-	nodeID  uint64
-	address string
+	nodeID    uint64
+	address   string
+	createdAt time.Duration
 	// addressExpiry is when the address in the peer's own frames stops overriding other sources.
 	addressExpiry time.Duration
 
@@ -74,7 +75,7 @@ func (p *peer) isLive(now time.Duration) bool {
 func (h *Host) getPeer(nodeID uint64, address string) *peer {
 	p := h.peers[nodeID]
 	if p == nil {
-		p = &peer{nodeID: nodeID, address: address, token: h.generateID(), lastSend: h.now}
+		p = &peer{nodeID: nodeID, address: address, token: h.generateID(), lastSend: h.now, createdAt: h.now}
 		h.peers[nodeID] = p
 		h.sortedPeers = append(h.sortedPeers, p)
 	}

@@ -1,6 +1,13 @@
 package replication
 
-import rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+import (
+	"time"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+)
+
+// disconnectionTimeout is the time without contact after which a member counts as disconnected.
+const disconnectionTimeout = 5 * time.Second
 
 // GroupStatus is a replica's view of its group.
 type GroupStatus struct {
@@ -13,6 +20,8 @@ type GroupStatus struct {
 	IsLoading bool
 	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
 	LaggingNodeIDs []uint64
+	// DisconnectedNodeIDs lists, on any replica, the members that are out of contact for disconnectionTimeout.
+	DisconnectedNodeIDs []uint64
 	// UnreadyNodeIDs lists, on the leader, the followers to which it would not transfer the leadership for balance.
 	UnreadyNodeIDs []uint64
 }
@@ -30,6 +39,10 @@ func (g *Group) GetStatus() GroupStatus {
 	for _, member := range g.membership.Members {
 		if f := g.followers.byReplicaID[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {
 			status.LaggingNodeIDs = append(status.LaggingNodeIDs, member.NodeId)
+		}
+		p := g.host.peers[member.NodeId]
+		if p != nil && g.host.now-max(p.liveUntil, p.createdAt) > disconnectionTimeout {
+			status.DisconnectedNodeIDs = append(status.DisconnectedNodeIDs, member.NodeId)
 		}
 		if g.isLeading && member.ReplicaId != g.replicaID &&
 			(!g.reconfigurer.couldLead(member) || g.host.getMemberPeer(member).health.isWorse) {

@@ -143,3 +143,22 @@ func TestErasureCompletesDespiteFrequentRestarts(t *testing.T) {
 		})
 	}
 }
+
+// The followers' link has failed, so no voter lags until one of them leads, and the leader's failure stops the group.
+func TestStatusReportsFailedLinkUnderEveryLeader(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.assignControllerRoles()
+		unblock := s.blockLinks(func(from, to *machine) bool { return from != s.a && to != s.a })
+		s.waitForProblemText("partition_underreplicated", s.b.address+" has no contact with "+s.c.address)
+		s.a.holdDown(false)()
+		for end := s.scheduler.Elapsed() + 15*time.Second; s.scheduler.Elapsed() < end; s.sleep(pollInterval) {
+			for _, partition := range s.requireClusterStatus(s.a).Partitions {
+				if len(partition.ProblemCodes) == 0 && partition.LeaderAddress != "" {
+					s.fail("the partition %v has no problem", partition)
+				}
+			}
+		}
+		unblock()
+	})
+}

@@ -203,13 +203,14 @@ func (f findings) inspectReplicas(input Input, group *clustermap.Group) {
 		detail = "no report from " + strings.Join(missingAddresses, ", ")
 		details = append(details, detail)
 	}
+	failedLinks := describeFailedLinks(input, group)
 	switch hasLeader := clustermap.HasLeader(group, input.Observations); {
 	case !hasLeader && group.FirstHash == clustermap.ControllerID:
 		f.addGroup("controller_unavailable", name, detail)
 	case !hasLeader:
 		f.addGroup("partition_unavailable", name, detail)
-	case IsUnderreplicated(group, input.Observations, input.LaggingReplicas):
-		f.addGroup("partition_underreplicated", name, strings.Join(details, ", "))
+	case IsUnderreplicated(group, input.Observations, input.LaggingReplicas) || len(failedLinks) > 0:
+		f.addGroup("partition_underreplicated", name, strings.Join(append(details, failedLinks...), ", "))
 	}
 }
 

@@ -16,6 +16,23 @@ type Replica struct{ GroupID, NodeID uint64 }
 // ReplicaSet has only true values.
 type ReplicaSet map[Replica]bool
 
+// describeFailedLinks names the voters of group that report, but have no contact with each other. Unlike a lag, that
+// does not depend on the leader: between two followers, it stops the group at the leader's failure.
+func describeFailedLinks(input Input, group *clustermap.Group) (links []string) {
+	voterIDs := clustermap.GetVoterNodeIDs(group.Membership)
+	for _, nodeID := range voterIDs {
+		replica := clustermap.FindReplicaReport(group, nodeID, input.Observations)
+		for _, peerID := range replica.GetDisconnectedNodeIds() {
+			if slices.Contains(voterIDs, peerID) && input.Observations.GetNodeReport(peerID) != nil {
+				from, to := input.Map.GetNode(nodeID).GetAddress(), input.Map.GetNode(peerID).GetAddress()
+				links = append(links, min(from, to)+" has no contact with "+max(from, to))
+			}
+		}
+	}
+	slices.Sort(links)
+	return slices.Compact(links)
+}
+
 // inspectZones finds the groups that the loss of a zone would stop, if the cluster has enough zones to prevent that.
 func (f findings) inspectZones(input Input) {
 	liveZones := map[string]bool{}

@@ -1091,6 +1091,8 @@ type GroupReport struct {
 	AppliedIndex uint64 `protobuf:"varint,140,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The replica's last comparison with the bucket has found its current manifest, or a later one.
 	IsManifestStored bool `protobuf:"varint,160,opt,name=is_manifest_stored,json=isManifestStored,proto3" json:"is_manifest_stored,omitempty"`
+	// The members from which the node has received no frame for several seconds. Empty from release 0.3.
+	DisconnectedNodeIds []uint64 `protobuf:"fixed64,143,rep,packed,name=disconnected_node_ids,json=disconnectedNodeIds,proto3" json:"disconnected_node_ids,omitempty"`
 	// Only a leader reports the fields below. The rates cover sample_seconds, which can be 0.
 	Usage         *qcommitv1.PartitionUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	SampleSeconds float64                   `protobuf:"fixed64,11,opt,name=sample_seconds,json=sampleSeconds,proto3" json:"sample_seconds,omitempty"`
@@ -1259,6 +1261,13 @@ func (x *GroupReport) GetIsManifestStored() bool {
 		return x.IsManifestStored
 	}
 	return false
+}
+
+func (x *GroupReport) GetDisconnectedNodeIds() []uint64 {
+	if x != nil {
+		return x.DisconnectedNodeIds
+	}
+	return nil
 }
 
 func (x *GroupReport) GetUsage() *qcommitv1.PartitionUsage {
@@ -3243,8 +3252,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xe5\n" +
-	"\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\x9a\v\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -3267,7 +3275,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x14unapplied_membership\x18\x83\x01 \x01(\v2\x1c.qcommit.internal.MembershipR\x13unappliedMembership\x12=\n" +
 	"\x1ahas_unpublished_generation\x18\x84\x01 \x01(\bR\x18hasUnpublishedGeneration\x12$\n" +
 	"\rapplied_index\x18\x8c\x01 \x01(\x04R\fappliedIndex\x12-\n" +
-	"\x12is_manifest_stored\x18\xa0\x01 \x01(\bR\x10isManifestStored\x120\n" +
+	"\x12is_manifest_stored\x18\xa0\x01 \x01(\bR\x10isManifestStored\x123\n" +
+	"\x15disconnected_node_ids\x18\x8f\x01 \x03(\x06R\x13disconnectedNodeIds\x120\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x12%\n" +
 	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1e\n" +
