@@ -38,6 +38,7 @@ type nodeView interface {
 	NodeID() uint64
 	GetAddress(member *rpb.Member) string
 	hasCurrentWitness() bool
+	HasOldReleasePeer() bool
 	isFirstBoot() bool
 	isDiskComplete() bool
 	isNodeRemoved(nodeID uint64) bool

@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// answerAsOldRelease answers each request in the store as a node of release 0.3.0 does: without naming itself.
+func (s *scenario) answerAsOldRelease() {
+	answer := clustermap.EncodeRecord(&controllerpb.ClusterRecord{FormatVersion: 1})
+	s.store.intercept = func(call storeCall) storeOutcome {
+		if call.method == "get" && strings.HasPrefix(call.key, bucket.InitPrefix+"answer-") {
+			s.requireSuccess(s.store.content.Put(context.Background(), call.key, answer))
+		}
+		return storeOutcome{}
+	}
+}
+
+func useOldBinaries(s *settings) { s.oldBinaryProbability, s.upgradeProbability = 1, 0 }
+
+func TestRecoverEndsWaitOfUpgradedNodeBesideOldRelease(t *testing.T) {
+	runScenario(t, useOldBinaries, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.commitToAllSessions()
+		s.c.removePermanently()
+		s.b.hasOldBinary = false
+		s.b.holdDown(true)()
+		s.requireWaitFor(s.c)
+		if reason := s.b.getReplica(0).GetStatus().WaitReason; !strings.HasSuffix(reason, "--endpoints "+s.b.address) {
+			s.fail("%s waits because %q, expected a command with its address", s.b.address, reason)
+		}
+		s.answerAsOldRelease()
+		s.requireSuccess(s.declareLost(s.b, s.c.lastNodeID))
+		s.store.intercept = nil
+		s.commitToAllSessions()
+		s.addMachine()
+	})
+}
+
+func TestRecoverRefusesOldReleaseThatMayBeNamed(t *testing.T) {
+	const refusal = "an older release answers through the store"
+	runScenario(t, useOldBinaries, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.answerAsOldRelease()
+		unblock := s.isolateMachine(s.a)
+		s.requireErrorText(s.recoverWithoutFollowers(), refusal)
+		unblock()
+
+		for _, survivor := range []*machine{s.a, s.b} {
+			survivor.hasOldBinary = false
+			survivor.holdDown(false)()
+			s.commitToAllSessions()
+		}
+		defer s.isolateMachine(s.c)()
+		_, err := s.callRecover(s.a, &pb.RecoverRequest{LostNodes: []string{s.c.address}, Force: true})
+		s.requireErrorText(err, refusal)
+		s.store.intercept = nil
+	})
+}
