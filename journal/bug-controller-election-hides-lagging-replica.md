@@ -8,5 +8,7 @@
 - **Cost:** a few bytes per lagging follower in a report. A new leader of the group, or one of release 0.3, knows no earlier lag. A follower that appends
   but does not apply is still measured only by the controller.
 - **Test:** `controller`: `TestNewControllerLeaderKnowsEarlierLag`.
-- **Open:** the script still failed in 1 of 11 runs. A restart also moves leaderships. In the simulation, that ended every old lag and started a new one, which
-  takes 5 s to detect. That the script fails for the same reason is inferred. A fix would count the age of the failed link instead of that of the lag.
+- **Second cause:** a restart also moves leaderships. That ends every old lag and can start a new one, which takes 5 s to detect.
+- **Second fix:** every replica reports the members with which its node has had no contact for 5 s. Status names a failed link between two voters,
+  whoever leads, also between followers. `TestStatusReportsFailedLinkUnderEveryLeader` in the simulation shows it.
+- **Limit:** a link is measured again from zero if both of its ends restart, and not at all between two nodes of release 0.3.

@@ -11,7 +11,7 @@
 - **Cost:** Pending writes get `outcome_unknown` after 2 s, and others `unavailable` until the publication. If the leader is replaced before the
   snapshot, its uploads can hold writes that never commit. Until their collection, readers of the bucket take them for an unfinished flush.
 - **Not covered:** An uncommitted split, which is only proposed while no voter lags; a quorum that needs two full voters; a full voter of
-  release 0.3.0. These still wait for the failed node or for space.
+  release 0.3.0. These [still wait](bug-full-voter-blocks-drain.md) for the failed node or for space.
 - **Tests:** `TestBacklogDrainsBesideFullVoter`, `TestUnpublishedSnapshotSurvivesLossOfLeader`, `TestRecoverKeepsCommitsOfUnpublishedSnapshot`,
   `TestBlockedLogWithMembershipChangeDrains`, `TestBlockedFlushSurvivesCrash`.
 

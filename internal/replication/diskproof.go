@@ -73,13 +73,15 @@ type DiskProof struct {
 
 	// hadIdentity is true if the disk had a node ID before this boot.
 	hadIdentity bool
+	// previousBootID is the disk's last boot before this one.
+	previousBootID uint64
 
 	file       PositionFile
 	baseBootID atomic.Uint64
 	isComplete atomic.Bool
 	// hasCaughtUp is true once every replica has passed its rejoin check and caught up.
 	hasCaughtUp atomic.Bool
-	// hasShutdownRecord is true once a record of the end of baseBootID was found.
+	// hasShutdownRecord is true once a record of the end of baseBootID or previousBootID was found.
 	hasShutdownRecord atomic.Bool
 	// The remaining fields belong to the event loop while that runs.
 	suspectsRollback bool
@@ -102,7 +104,7 @@ func (p *DiskProof) StartBoot(log *logstore.Store, nextBootID uint64) error {
 	if err != nil {
 		return err
 	}
-	p.hadIdentity = nodeID != 0
+	p.hadIdentity, p.previousBootID = nodeID != 0, log.BootID()
 	p.baseBootID.Store(log.BootID())
 	if p.openFile(nodeID); p.file == nil {
 		return nil
@@ -129,6 +131,11 @@ func (p *DiskProof) recordRollback() {
 	p.isComplete.Store(false)
 }
 
+// followsShutdown reports whether the disk has lost nothing since a recorded shutdown, if no later boot existed.
+func (p *DiskProof) followsShutdown() bool {
+	return p.hasShutdownRecord.Load() && p.baseBootID.Load() != 0
+}
+
 // recordPosition must precede every acknowledgment of the records up to sequence.
 func (p *DiskProof) recordPosition(bootID, sequence, nextBootID uint64) error {
 	record := positionRecord{
@@ -150,33 +157,37 @@ func (p *DiskProof) recordPosition(bootID, sequence, nextBootID uint64) error {
 // separate from the witness record, which a late PUT of an earlier position can replace.
 func getShutdownKey(nodeID uint64) string { return getWitnessKey(nodeID) + ".shutdown" }
 
-// RecordShutdown passes the proof on to the next boot: through the bucket, or else through the peers. The event loop
-// must have ended, and the log must be closed.
+// RecordShutdown passes the proof on to the next boot, through the peers and the bucket. The peers also pass on a
+// shutdown record that only lacks this boot's witness record. The event loop must have ended, and the log be closed.
 func (h *Host) RecordShutdown(storeTimeout time.Duration) error {
+	isAnnounced := h.isDiskComplete() || h.diskProof.followsShutdown()
+	if isAnnounced {
+		h.diskProof.hasAnnouncedShutdown = true
+		if err := h.recordCurrentPosition(); err != nil {
+			return err
+		}
+		h.announceShutdown()
+	}
 	runtime := h.options.Runtime
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	written := sched.NewFuture[struct{}](runtime)
 	runtime.Go(func() { written.Set(struct{}{}, h.writeFinalWitness(ctx)) })
 	_, err := written.Wait(ctx, storeTimeout)
-	if !h.isDiskComplete() {
+	if !isAnnounced {
 		return err
 	}
-	if err != nil || !h.HasVerifiedWitness() {
-		h.diskProof.hasAnnouncedShutdown = true
-		if fileError := h.recordFinalPosition(); fileError != nil {
-			return errors.Join(err, fileError)
-		}
-		h.announceShutdown()
+	if err != nil || !h.HasVerifiedWitness() || !h.isDiskComplete() {
 		return errors.Join(err, sched.Sleep(ctx, runtime, shutdownFrameDelay))
 	}
 	// With a proof from the PositionFile, the next boot could acknowledge entries and leave the record valid.
 	h.diskProof.isComplete.Store(false)
 	h.diskProof.baseBootID.Store(h.options.Log.BootID())
-	return h.recordFinalPosition()
+	h.diskProof.hasAnnouncedShutdown = false
+	return h.recordCurrentPosition()
 }
 
-func (h *Host) recordFinalPosition() error {
+func (h *Host) recordCurrentPosition() error {
 	return h.diskProof.recordPosition(h.options.Log.BootID(), h.options.Log.SyncedSequence(), 0)
 }
 
@@ -203,7 +214,8 @@ func (h *Host) readShutdownRecord(ctx context.Context) error {
 
 // noteShutdown takes the position of a shutdown record, or nil. Any task may call it.
 func (h *Host) noteShutdown(position *rpb.Position) {
-	if position != nil && position.BootId == h.diskProof.baseBootID.Load() &&
+	bootIDs := []uint64{h.diskProof.baseBootID.Load(), h.diskProof.previousBootID}
+	if position != nil && slices.Contains(bootIDs, position.BootId) &&
 		h.options.Log.ContainsPosition(position.BootId, position.Sequence) {
 		h.diskProof.hasShutdownRecord.Store(true)
 	}
@@ -225,7 +237,7 @@ func (h *Host) tickDiskProof() {
 	if h.witness.isWritten.Load() {
 		h.diskProof.hasAnnouncedShutdown = false
 	}
-	if h.diskProof.hasShutdownRecord.Load() && h.diskProof.baseBootID.Load() != 0 && h.witness.isWritten.Load() {
+	if h.diskProof.followsShutdown() && h.witness.isWritten.Load() {
 		h.diskProof.isComplete.Store(true)
 	}
 	if !h.diskProof.hasCaughtUp.Load() && !slices.ContainsFunc(h.sortedGroups, (*Group).mayLackEarlierState) {

@@ -35,8 +35,8 @@ type peer struct {
 
 	bootID    uint64
 	positions []*rpb.Position
-	// currentBoot and previousBoot are nil until the first frame with a token.
-	currentBoot, previousBoot *rpb.PeerBoot
+	// currentBoot is nil until the first frame with a token.
+	currentBoot *rpb.PeerBoot
 	// unsyncedBootCount is the number of records that replace a shutdown record and are not synced.
 	unsyncedBootCount int
 	// token is issued to the peer's current boot, and echoedToken was issued by the peer.
@@ -161,7 +161,7 @@ func (h *Host) sendFrame(p *peer) {
 	frame.BufferFill = float32(h.application.GetBufferFill())
 	frame.IsIndexFull = h.application.IsIndexFull()
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
-	frame.Impairments = uint32(h.impairments)
+	frame.Impairments, frame.HasReport = uint32(h.impairments), p.isChecked
 	h.announceKeepalives(p, frame)
 	p.roundTrips.fillFrame(h.now, frame)
 	h.options.Network.Send(transport.Replication, p.address, frame)
@@ -292,9 +292,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	if frame.EchoedToken != p.token {
 		return
 	}
-	if p.currentBoot.GetPosition().GetBootId() != p.bootID {
-		h.recordPeerBoot(p, frame.Position)
-	}
+	h.recordPeerBoot(p, frame)
 	if !p.isLive(h.now) {
 		p.contactStart = h.now
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
@@ -20,13 +21,21 @@ func (h *Host) readPeerBoot(nodeID uint64) *rpb.PeerBoot {
 	return boot
 }
 
-func (h *Host) recordPeerBoot(p *peer, position *rpb.Position) {
+// recordPeerBoot keeps the earlier boots until the sender of frame has compared them with its disk. A boot that ends
+// before that would otherwise hide them from the next.
+func (h *Host) recordPeerBoot(p *peer, frame *rpb.Frame) {
 	if p.currentBoot == nil {
 		p.currentBoot = h.readPeerBoot(p.nodeID)
 	}
-	if p.currentBoot.Position.GetBootId() != position.BootId {
-		p.previousBoot = p.currentBoot
-		h.storePeerBoot(p, &rpb.PeerBoot{Position: position})
+	switch known := p.currentBoot; {
+	case known.Position.GetBootId() != frame.Position.BootId:
+		boots := append(slices.Clone(known.PreviousBoots),
+			&rpb.PeerBoot{Position: known.Position, IsShutdown: known.IsShutdown})
+		// The first is the last confirmed boot, which a restart loop must not displace.
+		boots = slices.Delete(boots, 1, 1+max(0, len(boots)-witnessedBootCount))
+		h.storePeerBoot(p, &rpb.PeerBoot{Position: frame.Position, PreviousBoots: boots})
+	case frame.HasReport && len(known.PreviousBoots) > 0:
+		h.storePeerBoot(p, &rpb.PeerBoot{Position: known.Position, IsShutdown: known.IsShutdown})
 	}
 }
 
@@ -44,15 +53,21 @@ func (h *Host) storePeerBoot(p *peer, boot *rpb.PeerBoot) {
 	}
 }
 
-// checkPreviousBoot applies a peer's record of this node. A disk that lacks that boot loses its proof but keeps its
+// checkPreviousBoots applies a peer's records of this node. A disk that lacks such a boot loses its proof but keeps its
 // identity, so that the other voters can repair it without an operator.
-func (h *Host) checkPreviousBoot(boot *rpb.PeerBoot) {
-	switch position := boot.GetPosition(); {
-	case position == nil || h.diskProof.hasCaughtUp.Load():
-	case !h.options.Log.ContainsPosition(position.BootId, position.Sequence):
-		h.diskProof.recordRollback()
-	case boot.IsShutdown:
-		h.noteShutdown(position)
+func (h *Host) checkPreviousBoots(boots []*rpb.PeerBoot) {
+	for index, boot := range boots {
+		switch position := boot.Position; {
+		case position == nil || h.diskProof.hasCaughtUp.Load():
+		case !h.options.Log.ContainsPosition(position.BootId, position.Sequence):
+			h.diskProof.recordRollback()
+			// The peer discards its record at the next frame.
+			if err := h.recordCurrentPosition(); err != nil {
+				h.Fail(err)
+			}
+		case boot.IsShutdown && index == len(boots)-1:
+			h.noteShutdown(position)
+		}
 	}
 }
 
@@ -74,6 +89,8 @@ func (h *Host) announceShutdown() {
 
 func (h *Host) handleShutdownFrame(p *peer, frame *rpb.Frame) {
 	if frame.Position.BootId == p.currentBoot.GetPosition().GetBootId() {
-		h.storePeerBoot(p, &rpb.PeerBoot{Position: frame.Position, IsShutdown: true})
+		h.storePeerBoot(p, &rpb.PeerBoot{
+			Position: frame.Position, IsShutdown: true, PreviousBoots: p.currentBoot.GetPreviousBoots(),
+		})
 	}
 }

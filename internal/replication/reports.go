@@ -64,7 +64,8 @@ func (h *Host) sendReport(p *peer, groupID, round uint64) {
 	report := &rpb.ReplicaReport{
 		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions),
 		HasCheckedBucket: h.witness.isVerified.Load() && !h.witness.suspensionCheck.isUnverified(h.now),
-		Round:            &round, SuspectsRollback: h.SuspectsRollback(), PreviousBoot: p.previousBoot,
+		Round:            &round, SuspectsRollback: h.SuspectsRollback(),
+		PreviousBoots: p.currentBoot.GetPreviousBoots(),
 	}
 	if g := h.groups[groupID]; g != nil {
 		end := g.getLogEnd()
@@ -97,7 +98,7 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 	}
 	p.isChecked = true
 	h.witness.suspensionCheck.addReport(h.now, p.nodeID, report)
-	h.checkPreviousBoot(report.PreviousBoot)
+	h.checkPreviousBoots(report.PreviousBoots)
 	if report.Membership != nil {
 		h.ObserveMembership(report.GroupId, report.Membership)
 	}

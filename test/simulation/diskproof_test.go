@@ -139,6 +139,22 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 			s.store.outageCount--
 			release()
 		},
+		"two shutdowns in an outage": func(s *scenario) {
+			s.store.outageCount++
+			s.rebootCleanly(s.b)
+			s.shutDown(s.b)()
+			s.store.outageCount--
+		},
+		"reboots before and in an outage": func(s *scenario) {
+			release := s.shutDown(s.b)
+			s.b.stopProcess(true)
+			s.store.outageCount++
+			release()
+			s.sleep(5 * time.Second)
+			s.rebootCleanly(s.b)
+			s.rebootCleanly(s.b)
+			s.store.outageCount--
+		},
 		"kills during the start": func(s *scenario) {
 			for count := range time.Duration(40) {
 				s.b.holdDown(false)()
@@ -181,6 +197,14 @@ func (s *scenario) shutDown(m *machine) (release func()) {
 	s.restartCleanly(m)
 	m.holdCount--
 	return m.holdDown(false)
+}
+
+// rebootCleanly returns once the next boot has had time to reach its peers.
+func (s *scenario) rebootCleanly(m *machine) {
+	release := s.shutDown(m)
+	m.stopProcess(true)
+	release()
+	s.sleep(5 * time.Second)
 }
 
 func TestDamagedWitnessRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) {
@@ -384,4 +408,32 @@ func TestShutdownRecordOfPeerProvesNoOldDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only C can reveal that B has returned to a snapshot. B reaches it, and is killed before it receives a report.
+func TestInterruptedBootHidesNoEarlierBoot(t *testing.T) {
+	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.selectGroup(0)
+		startB := s.shutDown(s.b)
+		backup := s.b.disk.Clone()
+		s.store.outageCount++
+		startB()
+		s.sleep(10 * time.Second)
+		releaseC := s.c.holdDown(false)
+		s.commitMarker()
+		releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
+		s.b.disk, s.b.mayRetire = backup, true
+		s.store.outageCount--
+		s.network.filterFrame = func(_ link, frame *rpb.Frame) bool { return len(frame.Reports) == 0 }
+		releaseB()
+		releaseC()
+		s.sleep(2 * time.Second)
+		releaseB = s.b.holdDown(false)
+		s.network.filterFrame = nil
+		releaseB()
+		s.requireNoService(20 * time.Second)
+		releaseA()
+		s.readAllSessions()
+	})
 }

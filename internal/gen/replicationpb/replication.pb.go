@@ -195,8 +195,10 @@ func (x *Witness) GetPosition() *Position {
 type PeerBoot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The boot has ended at position with a complete disk.
-	IsShutdown    bool `protobuf:"varint,2,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
+	// The boot has ended at position. Its disk was complete, unless the witness record or a peer shows a later boot.
+	IsShutdown bool `protobuf:"varint,2,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
+	// Earlier boots, oldest first, until this one has confirmed a report with them.
+	PreviousBoots []*PeerBoot `protobuf:"bytes,3,rep,name=previous_boots,json=previousBoots,proto3" json:"previous_boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *PeerBoot) GetIsShutdown() bool {
 		return x.IsShutdown
 	}
 	return false
+}
+
+func (x *PeerBoot) GetPreviousBoots() []*PeerBoot {
+	if x != nil {
+		return x.PreviousBoots
+	}
+	return nil
 }
 
 type Member struct {
@@ -884,8 +893,8 @@ type ReplicaReport struct {
 	IsDiskComplete bool `protobuf:"varint,11,opt,name=is_disk_complete,json=isDiskComplete,proto3" json:"is_disk_complete,omitempty"`
 	// Whether the reporting node's logs may stem from a disk that is known to have lost writes.
 	SuspectsRollback bool `protobuf:"varint,12,opt,name=suspects_rollback,json=suspectsRollback,proto3" json:"suspects_rollback,omitempty"`
-	// The last boot of the recipient that the reporting node has seen before the current one.
-	PreviousBoot *PeerBoot `protobuf:"bytes,13,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
+	// PeerBoot.previous_boots of the recipient's current boot.
+	PreviousBoots []*PeerBoot `protobuf:"bytes,13,rep,name=previous_boots,json=previousBoots,proto3" json:"previous_boots,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
@@ -1010,9 +1019,9 @@ func (x *ReplicaReport) GetSuspectsRollback() bool {
 	return false
 }
 
-func (x *ReplicaReport) GetPreviousBoot() *PeerBoot {
+func (x *ReplicaReport) GetPreviousBoots() []*PeerBoot {
 	if x != nil {
-		return x.PreviousBoot
+		return x.PreviousBoots
 	}
 	return nil
 }
@@ -1076,8 +1085,10 @@ type Frame struct {
 	IsIndexFull bool `protobuf:"varint,30,opt,name=is_index_full,json=isIndexFull,proto3" json:"is_index_full,omitempty"`
 	// The bits of replication.Impairments. 0 from a release without this field.
 	Impairments uint32 `protobuf:"varint,40,opt,name=impairments,proto3" json:"impairments,omitempty"`
-	// The sender has shut down at position with a complete disk, and could not record that in the bucket.
-	IsShutdown    bool `protobuf:"varint,41,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
+	// The sender has shut down at position; see PeerBoot.is_shutdown.
+	IsShutdown bool `protobuf:"varint,41,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
+	// In this boot, the sender has compared its disk with a report of the recipient.
+	HasReport     bool `protobuf:"varint,42,opt,name=has_report,json=hasReport,proto3" json:"has_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1284,13 @@ func (x *Frame) GetIsShutdown() bool {
 	return false
 }
 
+func (x *Frame) GetHasReport() bool {
+	if x != nil {
+		return x.HasReport
+	}
+	return false
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1288,11 +1306,12 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"h\n" +
 	"\aWitness\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
-	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"c\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"\xa6\x01\n" +
 	"\bPeerBoot\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12\x1f\n" +
 	"\vis_shutdown\x18\x02 \x01(\bR\n" +
-	"isShutdown\"y\n" +
+	"isShutdown\x12A\n" +
+	"\x0eprevious_boots\x18\x03 \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\"y\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x17\n" +
@@ -1350,7 +1369,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\"?\n" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\x8e\x05\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x90\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1368,13 +1387,13 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x05round\x18\n" +
 	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12(\n" +
 	"\x10is_disk_complete\x18\v \x01(\bR\x0eisDiskComplete\x12+\n" +
-	"\x11suspects_rollback\x18\f \x01(\bR\x10suspectsRollback\x12?\n" +
-	"\rprevious_boot\x18\r \x01(\v2\x1a.qcommit.internal.PeerBootR\fpreviousBoot\x12\x1d\n" +
+	"\x11suspects_rollback\x18\f \x01(\bR\x10suspectsRollback\x12A\n" +
+	"\x0eprevious_boots\x18\r \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
 	"\bmay_fork\x18R \x01(\bR\amayForkB\b\n" +
-	"\x06_round\"\x8b\a\n" +
+	"\x06_round\"\xaa\a\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1406,7 +1425,9 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\ris_index_full\x18\x1e \x01(\bR\visIndexFull\x12 \n" +
 	"\vimpairments\x18( \x01(\rR\vimpairments\x12\x1f\n" +
 	"\vis_shutdown\x18) \x01(\bR\n" +
-	"isShutdownJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
+	"isShutdown\x12\x1d\n" +
+	"\n" +
+	"has_report\x18* \x01(\bR\thasReportJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once
@@ -1440,23 +1461,24 @@ var file_qcommit_internal_replication_proto_goTypes = []any{
 var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	1,  // 0: qcommit.internal.Witness.position:type_name -> qcommit.internal.Position
 	1,  // 1: qcommit.internal.PeerBoot.position:type_name -> qcommit.internal.Position
-	4,  // 2: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
-	5,  // 3: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
-	8,  // 4: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
-	8,  // 5: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
-	9,  // 6: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	5,  // 7: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	1,  // 8: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
-	3,  // 9: qcommit.internal.ReplicaReport.previous_boot:type_name -> qcommit.internal.PeerBoot
-	1,  // 10: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	10, // 11: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	11, // 12: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	12, // 13: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 2: qcommit.internal.PeerBoot.previous_boots:type_name -> qcommit.internal.PeerBoot
+	4,  // 3: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
+	5,  // 4: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
+	8,  // 5: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
+	8,  // 6: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
+	9,  // 7: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	5,  // 8: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	1,  // 9: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
+	3,  // 10: qcommit.internal.ReplicaReport.previous_boots:type_name -> qcommit.internal.PeerBoot
+	1,  // 11: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	10, // 12: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	11, // 13: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	12, // 14: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }

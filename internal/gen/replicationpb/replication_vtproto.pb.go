@@ -84,6 +84,13 @@ func (m *PeerBoot) CloneVT() *PeerBoot {
 	r := new(PeerBoot)
 	r.Position = m.Position.CloneVT()
 	r.IsShutdown = m.IsShutdown
+	if rhs := m.PreviousBoots; rhs != nil {
+		tmpContainer := make([]*PeerBoot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PreviousBoots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -317,7 +324,6 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.HasCheckedBucket = m.HasCheckedBucket
 	r.IsDiskComplete = m.IsDiskComplete
 	r.SuspectsRollback = m.SuspectsRollback
-	r.PreviousBoot = m.PreviousBoot.CloneVT()
 	r.IsLoading = m.IsLoading
 	r.IsApplyBlocked = m.IsApplyBlocked
 	r.MayFork = m.MayFork
@@ -331,6 +337,13 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	if rhs := m.Round; rhs != nil {
 		tmpVal := *rhs
 		r.Round = &tmpVal
+	}
+	if rhs := m.PreviousBoots; rhs != nil {
+		tmpContainer := make([]*PeerBoot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PreviousBoots = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -368,6 +381,7 @@ func (m *Frame) CloneVT() *Frame {
 	r.IsIndexFull = m.IsIndexFull
 	r.Impairments = m.Impairments
 	r.IsShutdown = m.IsShutdown
+	r.HasReport = m.HasReport
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -571,6 +585,18 @@ func (m *PeerBoot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PreviousBoots) > 0 {
+		for iNdEx := len(m.PreviousBoots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PreviousBoots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if m.IsShutdown {
 		i--
@@ -1183,15 +1209,17 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.PreviousBoot != nil {
-		size, err := m.PreviousBoot.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.PreviousBoots) > 0 {
+		for iNdEx := len(m.PreviousBoots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PreviousBoots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6a
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6a
 	}
 	if m.SuspectsRollback {
 		i--
@@ -1319,6 +1347,18 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasReport {
+		i--
+		if m.HasReport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsShutdown {
 		i--
@@ -1583,6 +1623,12 @@ func (m *PeerBoot) SizeVT() (n int) {
 	}
 	if m.IsShutdown {
 		n += 2
+	}
+	if len(m.PreviousBoots) > 0 {
+		for _, e := range m.PreviousBoots {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1849,9 +1895,11 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.SuspectsRollback {
 		n += 2
 	}
-	if m.PreviousBoot != nil {
-		l = m.PreviousBoot.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.PreviousBoots) > 0 {
+		for _, e := range m.PreviousBoots {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.IsLoading {
 		n += 3
@@ -1950,6 +1998,9 @@ func (m *Frame) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Impairments))
 	}
 	if m.IsShutdown {
+		n += 3
+	}
+	if m.HasReport {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2317,6 +2368,40 @@ func (m *PeerBoot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsShutdown = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousBoots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousBoots = append(m.PreviousBoots, &PeerBoot{})
+			if err := m.PreviousBoots[len(m.PreviousBoots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3828,7 +3913,7 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			m.SuspectsRollback = bool(v != 0)
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousBoot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousBoots", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3855,10 +3940,8 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.PreviousBoot == nil {
-				m.PreviousBoot = &PeerBoot{}
-			}
-			if err := m.PreviousBoot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.PreviousBoots = append(m.PreviousBoots, &PeerBoot{})
+			if err := m.PreviousBoots[len(m.PreviousBoots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4429,6 +4512,26 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsShutdown = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4812,6 +4915,40 @@ func (m *PeerBoot) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsShutdown = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousBoots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousBoots = append(m.PreviousBoots, &PeerBoot{})
+			if err := m.PreviousBoots[len(m.PreviousBoots)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6315,7 +6452,7 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.SuspectsRollback = bool(v != 0)
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousBoot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousBoots", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6342,10 +6479,8 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.PreviousBoot == nil {
-				m.PreviousBoot = &PeerBoot{}
-			}
-			if err := m.PreviousBoot.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.PreviousBoots = append(m.PreviousBoots, &PeerBoot{})
+			if err := m.PreviousBoots[len(m.PreviousBoots)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6920,6 +7055,26 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsShutdown = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

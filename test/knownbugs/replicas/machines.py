@@ -1,7 +1,6 @@
 """Runs each node in a mount namespace whose /dev/shm is that of a named machine."""
 
 import os
-import shutil
 import subprocess
 import time
 
@@ -51,11 +50,6 @@ def start_process_on_machine(node):
 
 
 Node.start_process = start_process_on_machine
-
-
-def reboot_machine(node):
-    """Empties the /dev/shm of a stopped node."""
-    shutil.rmtree(get_shared_memory_directory(node))
 
 
 def wait_for_commit(cluster, timeout, session_id="chat/1"):

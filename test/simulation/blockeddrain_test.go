@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func useSmallDisksAndManyProposals(s *settings) {
+	useSmallDisks(s)
+	useCurrentBinaries(s)
+	s.MaxProposalCount = 1000
+}
+
+// submitExcessWrites gives s.a more uncommitted writes than the reserve of a full disk can take.
+func (s *scenario) submitExcessWrites() {
+	for range 200 {
+		request := s.newAppend(s.sessions[0].id)
+		request.commit.Messages = s.drawMessages(50)
+		s.submitToLeader(request)
+		s.sleep(2 * time.Millisecond)
+	}
+}
+
+// requireDrainAfter requires a flush once the missing voter has returned. With -known-bugs, it
+// requires the flush without that voter: full-voter-blocks-drain.
+func (s *scenario) requireDrainAfter(restartVoter func()) {
+	s.sleep(30 * time.Second)
+	if err := s.flushSessions(s.sessions[0].id, 20); err != nil && *checksKnownBugs {
+		s.fail("a flush did not happen without the missing voter: %w", err)
+	}
+	restartVoter()
+	s.requireFlush()
+	s.readAllSessions()
+}
+
+func TestBacklogDrainsBesideFullVoterOfOldRelease(t *testing.T) {
+	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
+		defer s.c.disk.SetCapacity(0)
+		s.exceedVoterCapacity()
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			if route.from == s.c.address {
+				frame.MaxEntryVersion = 4 // That of release 0.3.0.
+			}
+			return true
+		}
+		restartB := s.b.holdDown(false)
+		s.store.outageCount--
+		s.requireDrainAfter(restartB)
+		s.network.filterFrame = nil
+	})
+}
+
+// exceedQuorumCapacity requires a filter that drops all entries. It leaves s.a with writes for which fullVoters have no
+// space, and stops s.b.
+func (g *groupScenario) exceedQuorumCapacity(fullVoters ...*machine) (restartB, freeDisks func()) {
+	g.submitExcessWrites()
+	g.sleep(100 * time.Millisecond)
+	restartB, freeDisks = g.b.holdDown(false), g.keepDisksFull(fullVoters...)
+	g.filter = nil
+	return restartB, freeDisks
+}
+
+func TestBacklogDrainsBehindUncommittedSplit(t *testing.T) {
+	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
+		g, splitIndex := s.selectGroup(0), uint64(0)
+		s.commitToAllSessions()
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool {
+			splitIndex = max(splitIndex, findSplitEntry(message))
+			return splitIndex == 0 || len(message.Entries) == 0
+		}
+		s.a.process.Go(func() {
+			_, _ = s.a.node.Agent().Split(context.Background(), &pb.SplitRequest{Hash: "0"}) // The call can time out.
+		})
+		g.waitForState("the split entry", func() bool { return splitIndex != 0 })
+		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
+		defer freeDisks()
+		s.requireDrainAfter(restartB)
+	})
+}
+
+// The joint configuration needs the old and the new replica.
+func TestBacklogDrainsBesideTwoFullVoters(t *testing.T) {
+	runScenario(t, useSmallDisksAndManyProposals, func(base *scenario) {
+		s := &moveScenario{groupScenario: base.selectGroup(0), stepNumber: slices.Index(moveSteps, "demotion")}
+		s.commitToAllSessions()
+		s.filterFromStep(func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 })
+		added := s.startMove()
+		s.waitForState("the step", func() bool { return s.getStepIndex() != 0 })
+		restartB, freeDisks := s.exceedQuorumCapacity(s.c, added)
+		s.requireDrainAfter(restartB)
+		freeDisks()
+		s.waitForMoveEnd()
+	})
+}
+
+// This is the control of the two tests above: one full voter and no split need no third voter.
+func TestUncommittedWritesDrainBesideOneFullVoter(t *testing.T) {
+	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
+		g := s.selectGroup(0)
+		s.commitToAllSessions()
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 }
+		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
+		defer restartB()
+		defer freeDisks()
+		s.store.outageCount++
+		s.waitUntilBlocked(s.a)
+		s.store.outageCount--
+		s.requireFlush()
+	})
+}
+
+// Only s.a and s.c have synced the commit, and s.c then replaces it by a snapshot.
+func TestExtractionHasCommitThatFullVoterHasDropped(t *testing.T) {
+	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
+		g := s.selectGroup(0)
+		defer s.b.holdDown(false)()
+		s.store.outageCount++
+		version := s.requireWrite(s.newAppend(s.sessions[0].id)).GetCommit().GetVersion()
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 }
+		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
+		defer restartB()
+		defer freeDisks()
+		s.waitUntilBlocked(s.a)
+		s.installUnpublishedSnapshot()
+		sessions, other := s.readBucket(), s.a
+		if *checksKnownBugs {
+			other = s.b // restore-misses-snapshot-of-stopped-voter
+		}
+		s.requireSuccess(s.extractSessions([]*machine{s.c, other}, sessions))
+		s.requireSuccess(sessions.checkVersion(s.sessions[0].id, version))
+		s.store.intercept = nil
+	})
+}
