@@ -156,7 +156,9 @@ func (m proofModel) visitSteps(s *proofState, try func(name string, isEnabled bo
 		s.process.isVerified = true
 		s.noteShutdown(s.shutdownBoot)
 	})
-	try("write the witness", p.isVerified, func(s *proofState) { s.witnessBoot, s.process.isWritten = s.bootCount, true })
+	try("write the witness", p.isVerified, func(s *proofState) {
+		s.witnessBoot, s.process.isWritten = s.bootCount, true
+	})
 	for peer, name := range [2]string{"A", "C"} {
 		try("reach "+name, !p.hasContact[peer] && (peer != 0 || m.storesRecordsOnA), func(s *proofState) {
 			s.earlierRecords[peer] = s.currentRecords[peer]
@@ -167,7 +169,9 @@ func (m proofModel) visitSteps(s *proofState, try func(name string, isEnabled bo
 			s.process.hasContact[peer] = true
 		})
 		try("report of "+name, p.hasContact[peer], func(s *proofState) { s.receiveReport(peer) })
-		try("confirm to "+name, p.hasReport[peer], func(s *proofState) { s.currentRecords[peer].boots = 1 << s.bootCount })
+		try("confirm to "+name, p.hasReport[peer], func(s *proofState) {
+			s.currentRecords[peer].boots = 1 << s.bootCount
+		})
 	}
 	mayCommit := (p.hasReport[0] || !m.storesRecordsOnA) && (p.hasReport[1] || m.mayOmitVoter(s))
 	try("catch up and commit with A", mayCommit, func(s *proofState) {
