@@ -154,7 +154,8 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 	}
 	report := l.observations.GetLeaderReport(group)
 	if report != nil {
-		age := time.Duration(report.Usage.GetOldestPendingErasureAgeMs()) * time.Millisecond
+		// A partition's age is a difference of wall times, so a fast clock of its leader inflates it.
+		age := min(time.Duration(report.Usage.GetOldestPendingErasureAgeMs())*time.Millisecond, step.pendingAge)
 		l.erasure.groupsErasedUntil[group.FirstHash] = step.wallTime - age.Microseconds()
 	}
 	if oldest := report.GetOldestAncestor(); oldest != nil && recorded != 0 {
@@ -193,9 +194,9 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 	}
 	pendingTime := step.getPendingTime(node.PendingErasureTime, isHolder, l.erasure.nodesCleanSince, node.Id)
 	if cleanSince, isClean := l.erasure.nodesCleanSince[node.Id]; isClean && pendingTime != 0 {
-		cleanDuration := step.now - max(cleanSince, l.erasure.lastCheckpoints[node.Id])
-		checkpointInterval := max(progressSaveInterval, step.eraseInterval/maxErasureCheckpointCount)
-		if step.knowsHolders && cleanDuration >= checkpointInterval {
+		recordedUntil := max(cleanSince, l.erasure.lastCheckpoints[node.Id])
+		cleanDuration := step.now - recordedUntil
+		if step.knowsHolders && cleanDuration >= step.getCheckpointInterval(recordedUntil-cleanSince) {
 			node, l.erasure.lastCheckpoints[node.Id] = draft.EditNode(node), step.now
 			step.addErasureCheckpoint(node, cleanDuration)
 			pendingTime = node.PendingErasureTime
@@ -212,6 +213,12 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 	}
 }
 
+// getCheckpointInterval grows with recordedDuration, the recorded part of a node's current clean period. A restart
+// or an election therefore discards at most half of a period that exceeds progressSaveInterval.
+func (s erasureStep) getCheckpointInterval(recordedDuration time.Duration) time.Duration {
+	return max(progressSaveInterval, min(recordedDuration, s.eraseInterval/maxErasureCheckpointCount))
+}
+
 // addErasureCheckpoint adds cleanDuration to the checkpoints of node, and advances its record to those that have
 // reached one erase interval. A node that restarts often is never clean for a whole interval.
 func (s erasureStep) addErasureCheckpoint(node *clustermap.Node, cleanDuration time.Duration) {
@@ -226,7 +233,10 @@ func (s erasureStep) addErasureCheckpoint(node *clustermap.Node, cleanDuration t
 			remaining = append(remaining, checkpoint)
 		}
 	}
-	remaining = append(remaining, newest)
+	minDistance := s.eraseInterval / maxErasureCheckpointCount
+	if len(remaining) == 0 || remaining[len(remaining)-1].CleanDurationMs >= minDistance.Milliseconds() {
+		remaining = append(remaining, newest)
+	}
 	node.ErasureCheckpoints = remaining
 }
 

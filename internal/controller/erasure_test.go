@@ -40,3 +40,23 @@ func TestDeletionOfSharedObjectsStartsNoErasureRecord(t *testing.T) {
 		t.Errorf("pending_erasure_time is %d for another partition's removal, expected 0", pendingTime)
 	}
 }
+
+func TestErasureRecordAdvancesWithShortUptimes(t *testing.T) {
+	const eraseInterval, uptime = 6 * time.Hour, 2 * time.Minute
+	node := &clustermap.Node{Id: 1, Address: "node:1", State: controllerpb.NodeState_ACTIVE, PendingErasureTime: 1}
+	draft := &clustermap.Draft{}
+	draft.Nodes = []*clustermap.Node{node}
+	l := &leader{observations: newObservations(), erasure: newErasureTracker()}
+	for now := time.Second; now < 3*eraseInterval; now += time.Second {
+		l.observations.reports[node.Id] = &controllerpb.NodeReport{HasSetAsideLog: now%uptime == 0}
+		l.trackNodeErasure(draft, node, erasureStep{
+			now: now, eraseInterval: eraseInterval, wallTime: now.Microseconds(), knowsHolders: true,
+		})
+		node = draft.Nodes[0]
+		age := now - time.Duration(node.PendingErasureTime)*time.Microsecond
+		if age > 5*eraseInterval/2 || len(node.ErasureCheckpoints) > maxErasureCheckpointCount+1 {
+			t.Fatalf("the record has the age %v and %d checkpoints, with an erase interval of %v",
+				age, len(node.ErasureCheckpoints), eraseInterval)
+		}
+	}
+}
