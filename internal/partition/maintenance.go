@@ -21,6 +21,9 @@ type maintenance struct {
 	confirmPublication func(context.Context) error
 
 	isStarted bool
+	// liveVoterCount and isRecordingTime belong to recordTimeForReturnedVoters.
+	liveVoterCount  int
+	isRecordingTime bool
 	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
 	confirmedTime atomic.Int64
 	// manifestAppliedAt passes partition.manifestAppliedAt to those tasks.

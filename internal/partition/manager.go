@@ -263,6 +263,7 @@ func (m *Manager) StartIteration() {
 	for _, p := range m.partitions {
 		p.publishWithoutLeader()
 	}
+	m.recordTimeForReturnedVoters()
 	m.metrics.update(m)
 	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).needsBandwidth))
 	m.advanceCacheWarming()

@@ -108,6 +108,29 @@ func (t *maintenance) updateClockSamples(ctx context.Context, retention time.Dur
 	return t.CommitEdit(ctx, edit)
 }
 
+// recordTimeForReturnedVoters updates the clock samples of each led partition in which a voter has returned. After a
+// reboot that voter cannot measure its downtime, which would not count toward the retention if it became the leader.
+func (m *Manager) recordTimeForReturnedVoters() {
+	retention := m.options.Settings.Get().Retention
+	if retention == 0 {
+		return
+	}
+	for _, p := range m.partitions {
+		if p.flusher == nil || !p.flusher.maintenance.isStarted {
+			continue
+		}
+		t, voterCount := &p.flusher.maintenance, p.group.GetLiveVoterCount()
+		if voterCount > t.liveVoterCount && !t.isRecordingTime {
+			t.isRecordingTime = true
+			m.startTask(func() {
+				_ = t.updateClockSamples(t.ctx, retention) // The next scan repeats the call, and logs its error.
+				t.post(func() { t.isRecordingTime = false })
+			})
+		}
+		t.liveVoterCount = voterCount
+	}
+}
+
 // retentionStep holds the deletes for the sessions up to lastID.
 type retentionStep struct {
 	deletes []backend.Write

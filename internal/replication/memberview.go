@@ -62,6 +62,12 @@ func (v *memberView) IsCommitTimeConfirmed() bool {
 	})
 }
 
+// GetLiveVoterCount returns the number of other voters that are in contact.
+func (v *memberView) GetLiveVoterCount() int {
+	_, _, voterCount := v.getVoterTimeRange()
+	return voterCount
+}
+
 // LimitCommitTime replaces commitTime, in microseconds, with the latest time of the other voters if at least two are
 // in contact and all are over maxClockLead behind it. A single voter could be the one with the wrong clock.
 func (v *memberView) LimitCommitTime(commitTime int64) int64 {
