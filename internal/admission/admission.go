@@ -21,6 +21,9 @@ const (
 	rateSlope  = 0.35
 	// While nothing drains, commits stop at StalledFill. The rest bridges the first releases afterwards.
 	StalledFill = 0.96
+	// From bridgeFill on, the rate of unfinished uploads replaces an unknown drain rate after minProgressDuration.
+	bridgeFill          = 0.9
+	minProgressDuration = 400 * time.Millisecond
 	// Below targetFill the rate applies only after startDelay. Meanwhile the other nodes pass throttleFill
 	// too, which they might not once the fill has stopped rising.
 	startDelay = 3 * time.Second
@@ -50,11 +53,12 @@ const (
 
 // Controller is the admission state of one node. It is not safe for concurrent use.
 type Controller struct {
-	limit   float64
-	fill    float64 // as last reported, plus the commits admitted since
-	peak    peakTracker
-	drain   drainEstimator
-	clients clientUsage
+	limit    float64
+	fill     float64 // as last reported, plus the commits admitted since
+	peak     peakTracker
+	drain    drainEstimator
+	progress uploadProgress
+	clients  clientUsage
 	// These are the arguments of the last Update.
 	reportedFill float64
 	drainedBytes int64
@@ -114,6 +118,20 @@ func (c *Controller) StartUpload(now time.Duration, size int64) Upload {
 	return c.drain.startUpload(now, size)
 }
 
+// AddProgress reports that the store has received size more bytes of the unfinished uploads.
+func (c *Controller) AddProgress(now time.Duration, size float64) {
+	c.refillTokens(now)
+	c.progress.addBytes(now, size)
+}
+
+// getDrainRate lets a full buffer admit commits as soon as the store returns, instead of after a whole upload.
+func (c *Controller) getDrainRate(now time.Duration) (rate float64, isKnown bool) {
+	if rate, isKnown = c.drain.getRate(now); isKnown || c.peak.getPeak() < bridgeFill {
+		return rate, isKnown
+	}
+	return c.progress.getRate(now, minProgressDuration)
+}
+
 // EndUpload reports the result of upload.
 func (c *Controller) EndUpload(now time.Duration, upload Upload, isStored bool) {
 	c.refillTokens(now)
@@ -130,6 +148,9 @@ func (c *Controller) ChargeOverhead(size int64) {
 // getMaxFill returns the fill at which nothing is admitted.
 func (c *Controller) getMaxFill(now time.Duration) float64 {
 	if now < c.drain.stallTime {
+		return 1 // The commit path needs no division.
+	}
+	if _, isDraining := c.getDrainRate(now); isDraining {
 		return 1
 	}
 	return StalledFill
@@ -182,7 +203,7 @@ func (c *Controller) updateRate(now time.Duration) float64 {
 		return math.Inf(1)
 	}
 	headroomRate := max(0, 1-c.fill) * c.limit / headroomSeconds
-	drainRate, isKnown := c.drain.getRate(now)
+	drainRate, isKnown := c.getDrainRate(now)
 	if !isKnown {
 		return headroomRate // nothing drains, so refusing early would only shorten the service
 	}

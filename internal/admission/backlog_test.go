@@ -51,3 +51,45 @@ func TestBacklogLimiterThrottlesOnlyWhileSlowUploadsSucceed(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallUploadsBeforeLargeBacklogStartNoThrottling(t *testing.T) {
+	backlog := Backlog{Size: 60 * mebibyte, SealedCount: 3, Age: 20 * time.Second, TargetDrainTime: 75 * time.Second}
+	var limiter BacklogLimiter
+	for now := time.Second; now < 4*time.Second; now += time.Second {
+		limiter.EndUpload(now, limiter.StartUpload(now-time.Second, 500), true, backlog)
+		if limiter.IsThrottling(now) {
+			t.Fatalf("IsThrottling(%v) is true after uploads of 500 bytes, expected false", now)
+		}
+	}
+}
+
+func TestProgressOfUnfinishedUploadsStartsThrottling(t *testing.T) {
+	const inflowRate = 4 * mebibyte
+	for name, test := range map[string]struct {
+		interval     time.Duration
+		drainRate    float64
+		isThrottling bool
+	}{
+		"slower than the commits": {time.Second / 4, inflowRate / 4, true},
+		"faster than the commits": {time.Second / 4, 2 * inflowRate, false},
+		"interrupted":             {maxProgressGap, inflowRate / 4, false},
+	} {
+		var limiter BacklogLimiter
+		var now time.Duration
+		upload := limiter.StartUpload(now, 100*mebibyte)
+		for now < 10*time.Second {
+			now += test.interval
+			backlog := Backlog{Size: int64(inflowRate * now.Seconds()), Age: now, TargetDrainTime: 4 * time.Second}
+			limiter.AddProgress(now, test.drainRate*test.interval.Seconds(), backlog)
+		}
+		if limiter.IsThrottling(now) != test.isThrottling {
+			t.Errorf("%s: IsThrottling is %v, expected %v", name, !test.isThrottling, test.isThrottling)
+		}
+		if limiter.IsThrottling(now + minimumStallTimeout) {
+			t.Errorf("%s: IsThrottling is true while the upload hangs, expected false", name)
+		}
+		if limiter.EndUpload(now, upload, false, Backlog{}); limiter.IsThrottling(now) {
+			t.Errorf("%s: IsThrottling is true after the upload has failed, expected false", name)
+		}
+	}
+}

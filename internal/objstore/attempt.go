@@ -84,7 +84,9 @@ func (a *attempt) checkProgress() {
 	scale := min(math.Ldexp(a.link.getTimeoutScale(), a.timeoutCount), maxTimeoutScale)
 	a.elapsed += 1.0 / checksPerTimeout
 	a.stalledTime += 1.0 / checksPerTimeout
-	if size := a.bodySize - getSendQueueSize(a.connection); size > a.transferredSize {
+	queuedSize := getSendQueueSize(a.connection)
+	if size := a.bodySize - queuedSize; size > a.transferredSize {
+		a.reportUploadProgress(size-a.transferredSize, queuedSize)
 		a.transferredSize, a.stalledTime = size, 0
 		a.link.recordProgress(size, a.elapsed)
 	}

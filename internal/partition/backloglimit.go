@@ -1,16 +1,44 @@
 package partition
 
 import (
+	"time"
+
 	"github.com/qcommit/qcommit/internal/admission"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// describeBacklog sets a target that lets a removal be flushed within the first stage of its erasure.
+// getTargetDrainTime lets a removal be flushed within the first stage of its erasure.
+func (m *Manager) getTargetDrainTime() time.Duration {
+	return m.options.Settings.Get().GetEraseSchedule().BatchStage / 2
+}
+
 func (p *partition) describeBacklog() admission.Backlog {
 	return admission.Backlog{
-		Size: p.bufferedBytes, Age: p.getReportedUnflushedAge(),
-		TargetDrainTime: p.manager.options.Settings.Get().GetEraseSchedule().BatchStage / 2,
+		Size: p.bufferedBytes, SealedCount: p.getMemtableCount() - 1, Age: p.getReportedUnflushedAge(),
+		TargetDrainTime: p.manager.getTargetDrainTime(),
 	}
+}
+
+// recordProgress reports that the store has received addedSize more bytes of one object of a memtable. The limiter,
+// which would start to refuse commits, gets an upper bound of the drained bytes, as if that object were the only one.
+func (u *uploader) recordProgress(addedSize, objectSize int, memtableSize int64) {
+	m := u.partition.manager
+	m.admission.AddProgress(m.host.Now(), float64(addedSize))
+	drainedSize := float64(addedSize) / float64(objectSize) * float64(memtableSize)
+	u.limiter.AddProgress(m.host.Now(), drainedSize, u.partition.describeBacklog())
+	for _, p := range m.partitions {
+		if p.flusher != nil {
+			p.flusher.uploader.limiter.ExtendStallTime(m.host.Now())
+		}
+	}
+}
+
+// needsEarlySeal reports whether an active memtable of age must not grow, because its upload alone would keep the
+// backlog above the target drain time. An outage has no progress, so its memtables reach their full size.
+func (u *uploader) needsEarlySeal(age time.Duration) bool {
+	m := u.partition.manager
+	return u.limiter.HasRecentProgress(m.host.Now()) &&
+		age >= max(m.getFlushInterval(), m.getTargetDrainTime()/maxUploadCount)
 }
 
 // admitToBacklog returns buffer_full unless both the partition's backlog and the node's buffer can take write.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -101,7 +102,9 @@ func (u *uploader) runUpload(
 		} else {
 			m.options.Scheduler.ChargeWork(pacing.Flush, table.size)
 		}
-		err = u.measureUpload(table.size, func() error { return u.attemptUpload(target, schedule, table, manifest) })
+		err = u.measureUpload(table.size, func(ctx context.Context) error {
+			return u.attemptUpload(pacing.WithSchedule(ctx, schedule), target, table, manifest)
+		})
 		m.uploadSlots.Release(weight)
 		if err == nil {
 			target.stored.Set(struct{}{}, nil)
@@ -117,11 +120,9 @@ func (u *uploader) runUpload(
 	}
 }
 
-func (u *uploader) attemptUpload(
-	target *upload, schedule *pacing.Schedule, table *memtable, manifest *formatpb.Manifest,
-) error {
+func (u *uploader) attemptUpload(ctx context.Context, target *upload, table *memtable, manifest *formatpb.Manifest) error {
 	p := u.partition
-	ctx, job := pacing.WithSchedule(u.ctx, schedule), u.keys.BeginJob()
+	job := u.keys.BeginJob()
 	edit, err := p.manager.writeRun(ctx, job, p.group.Log(), table, manifest, target.isUncommitted)
 	if err == nil {
 		err = u.verifyContinuity(u.ctx)

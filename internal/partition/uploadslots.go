@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
@@ -52,14 +53,16 @@ func (u *uploader) acquireUploadSlot(previousStored *sched.Future[struct{}], isR
 }
 
 // measureUpload runs attempt, which uploads size bytes of the buffer, and reports it to the admission.
-func (u *uploader) measureUpload(size int64, attempt func() error) error {
+func (u *uploader) measureUpload(size int64, attempt func(context.Context) error) error {
 	m := u.partition.manager
 	var measured, limited admission.Upload
 	m.host.Post(func() {
 		measured, limited = m.admission.StartUpload(m.host.Now(), size), u.limiter.StartUpload(m.host.Now(), size)
 	})
 	startTime := m.options.Runtime.Elapsed()
-	err := attempt()
+	err := attempt(objstore.WithUploadProgress(u.ctx, func(addedSize, objectSize int) {
+		u.post(func() { u.recordProgress(addedSize, objectSize, size) })
+	}))
 	m.recordUploadResult(startTime, size, err)
 	m.host.Post(func() {
 		if u.ctx.Err() == nil {
