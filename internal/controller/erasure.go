@@ -135,7 +135,12 @@ func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 		pendingTime := l.updateGroupErasure(group, step)
 		if pendingTime != group.PendingErasureTime {
 			l.erasure.hasRecordedHolders = l.erasure.hasRecordedHolders && group.PendingErasureTime != 0
-			draft.EditGroup(group).PendingErasureTime = pendingTime
+			edited := draft.EditGroup(group)
+			edited.PendingErasureTime = pendingTime
+			isObsolete := func(ancestor *controllerpb.AncestorErasure) bool {
+				return pendingTime == 0 || ancestor.ErasedUntil <= pendingTime
+			}
+			edited.AncestorErasures = slices.DeleteFunc(edited.AncestorErasures, isObsolete)
 		}
 	}
 }
@@ -151,6 +156,12 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 		if erasedUntil != 0 && (wasClean || recorded == 0 && step.pendingAge > 0) {
 			return erasedUntil
 		}
+		if recorded != 0 && erasedUntil > recorded {
+			// The next leader needs this time too. The split has already copied group.
+			group.AncestorErasures = append(group.AncestorErasures, &controllerpb.AncestorErasure{
+				FirstHash: parent.FirstHash, LastHash: parent.LastHash, ErasedUntil: erasedUntil,
+			})
+		}
 	}
 	report := l.observations.GetLeaderReport(group)
 	if report != nil {
@@ -161,6 +172,11 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 	if oldest := report.GetOldestAncestor(); oldest != nil && recorded != 0 {
 		// Under frequent splits a partition always has an ancestor, but not the one that its time comes from.
 		recorded = max(recorded, l.erasure.ancestorsErasedUntil[format.GetRange(oldest)])
+		for _, ancestor := range group.AncestorErasures {
+			if format.GetRange(ancestor) == format.GetRange(oldest) {
+				recorded = max(recorded, ancestor.ErasedUntil)
+			}
+		}
 	}
 	isHolder := report.GetHasAncestorObjects() || report == nil && recorded != 0
 	_, wasClean := l.erasure.groupsCleanSince[group.FirstHash]

@@ -60,3 +60,25 @@ func TestErasureRecordAdvancesWithShortUptimes(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeaderAdvancesErasureRecordToOldestAncestor(t *testing.T) {
+	const erasedUntil = 1000
+	parent := &clustermap.Group{LastHash: 1<<63 - 1, Depth: 1, PendingErasureTime: 1}
+	left := &clustermap.Group{LastHash: 1<<62 - 1, Depth: 2, PendingErasureTime: 1}
+	newLeader := func(group *clustermap.Group) *leader {
+		l := &leader{observations: newObservations(), erasure: newErasureTracker(), clusterMap: &clustermap.Map{}}
+		l.clusterMap.Groups = []*clustermap.Group{group, {FirstHash: GroupID, LastHash: GroupID}}
+		return l
+	}
+	first, step := newLeader(parent), erasureStep{eraseInterval: testEraseInterval, wallTime: 2 * erasedUntil}
+	first.erasure.groupsErasedUntil[0] = erasedUntil
+	left.PendingErasureTime = first.updateGroupErasure(left, step)
+
+	second := newLeader(left)
+	second.observations.leaders[0] = &controllerpb.GroupReport{
+		Depth: left.Depth, HasAncestorObjects: true, OldestAncestor: &formatpb.PartitionRange{LastHash: parent.LastHash},
+	}
+	if pendingTime := second.updateGroupErasure(left, step); pendingTime != erasedUntil {
+		t.Errorf("pending_erasure_time is %d, expected %d", pendingTime, erasedUntil)
+	}
+}

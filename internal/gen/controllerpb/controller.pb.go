@@ -426,8 +426,10 @@ type GroupRecord struct {
 	// microseconds, and the deadline that applies until then.
 	EraseTransitionEndTime  int64 `protobuf:"varint,140,opt,name=erase_transition_end_time,json=eraseTransitionEndTime,proto3" json:"erase_transition_end_time,omitempty"`
 	PreviousEraseDeadlineMs int64 `protobuf:"varint,141,opt,name=previous_erase_deadline_ms,json=previousEraseDeadlineMs,proto3" json:"previous_erase_deadline_ms,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The ancestors that split while pending_erasure_time was set.
+	AncestorErasures []*AncestorErasure `protobuf:"bytes,150,rep,name=ancestor_erasures,json=ancestorErasures,proto3" json:"ancestor_erasures,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -558,6 +560,74 @@ func (x *GroupRecord) GetPreviousEraseDeadlineMs() int64 {
 	return 0
 }
 
+func (x *GroupRecord) GetAncestorErasures() []*AncestorErasure {
+	if x != nil {
+		return x.AncestorErasures
+	}
+	return nil
+}
+
+// The objects of a range that has split hold no removal before erased_until, in Unix microseconds.
+type AncestorErasure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash     uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	LastHash      uint64                 `protobuf:"fixed64,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	ErasedUntil   int64                  `protobuf:"varint,3,opt,name=erased_until,json=erasedUntil,proto3" json:"erased_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AncestorErasure) Reset() {
+	*x = AncestorErasure{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AncestorErasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AncestorErasure) ProtoMessage() {}
+
+func (x *AncestorErasure) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AncestorErasure.ProtoReflect.Descriptor instead.
+func (*AncestorErasure) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AncestorErasure) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *AncestorErasure) GetLastHash() uint64 {
+	if x != nil {
+		return x.LastHash
+	}
+	return 0
+}
+
+func (x *AncestorErasure) GetErasedUntil() int64 {
+	if x != nil {
+		return x.ErasedUntil
+	}
+	return 0
+}
+
 // StoredSettings is the copy of the cluster's settings in the bucket and in each node's log.
 type StoredSettings struct {
 	state         protoimpl.MessageState     `protogen:"open.v1"`
@@ -569,7 +639,7 @@ type StoredSettings struct {
 
 func (x *StoredSettings) Reset() {
 	*x = StoredSettings{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +651,7 @@ func (x *StoredSettings) String() string {
 func (*StoredSettings) ProtoMessage() {}
 
 func (x *StoredSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +664,7 @@ func (x *StoredSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSettings.ProtoReflect.Descriptor instead.
 func (*StoredSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{3}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredSettings) GetFormatVersion() uint32 {
@@ -624,7 +694,7 @@ type SettingFlags struct {
 
 func (x *SettingFlags) Reset() {
 	*x = SettingFlags{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +706,7 @@ func (x *SettingFlags) String() string {
 func (*SettingFlags) ProtoMessage() {}
 
 func (x *SettingFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +719,7 @@ func (x *SettingFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFlags.ProtoReflect.Descriptor instead.
 func (*SettingFlags) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettingFlags) GetValues() *qcommitv1.ClusterSettings {
@@ -683,7 +753,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +765,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +778,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MapUpdate) GetFormatVersion() uint32 {
@@ -771,7 +841,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +853,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +866,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BootstrapPlan) GetMap() *MapUpdate {
@@ -852,7 +922,7 @@ type ClusterRecord struct {
 
 func (x *ClusterRecord) Reset() {
 	*x = ClusterRecord{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +934,7 @@ func (x *ClusterRecord) String() string {
 func (*ClusterRecord) ProtoMessage() {}
 
 func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +947,7 @@ func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
 func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterRecord) GetFormatVersion() uint32 {
@@ -939,7 +1009,7 @@ type FenceState struct {
 
 func (x *FenceState) Reset() {
 	*x = FenceState{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1021,7 @@ func (x *FenceState) String() string {
 func (*FenceState) ProtoMessage() {}
 
 func (x *FenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1034,7 @@ func (x *FenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceState.ProtoReflect.Descriptor instead.
 func (*FenceState) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FenceState) GetFormatVersion() uint32 {
@@ -1016,7 +1086,7 @@ type FenceNotice struct {
 
 func (x *FenceNotice) Reset() {
 	*x = FenceNotice{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1098,7 @@ func (x *FenceNotice) String() string {
 func (*FenceNotice) ProtoMessage() {}
 
 func (x *FenceNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1111,7 @@ func (x *FenceNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceNotice.ProtoReflect.Descriptor instead.
 func (*FenceNotice) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FenceNotice) GetClusterId() uint64 {
@@ -1130,7 +1200,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1212,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1225,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupReport) GetFirstHash() uint64 {
@@ -1407,7 +1477,7 @@ type LatencySummary struct {
 
 func (x *LatencySummary) Reset() {
 	*x = LatencySummary{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1489,7 @@ func (x *LatencySummary) String() string {
 func (*LatencySummary) ProtoMessage() {}
 
 func (x *LatencySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1502,7 @@ func (x *LatencySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencySummary.ProtoReflect.Descriptor instead.
 func (*LatencySummary) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LatencySummary) GetMedianUs() int64 {
@@ -1463,7 +1533,7 @@ type NodeLatency struct {
 
 func (x *NodeLatency) Reset() {
 	*x = NodeLatency{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1545,7 @@ func (x *NodeLatency) String() string {
 func (*NodeLatency) ProtoMessage() {}
 
 func (x *NodeLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1558,7 @@ func (x *NodeLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLatency.ProtoReflect.Descriptor instead.
 func (*NodeLatency) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeLatency) GetRoundTrip() *LatencySummary {
@@ -1565,7 +1635,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1647,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1660,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeReport) GetNode() *NodeRecord {
@@ -1797,7 +1867,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1879,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1892,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProcessReport) GetTokenSetDigest() uint64 {
@@ -1885,7 +1955,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1967,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1980,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaderHint) GetFirstHash() uint64 {
@@ -1951,7 +2021,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2033,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2046,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportReply) GetUpdate() *MapUpdate {
@@ -2054,7 +2124,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2136,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2149,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeRequest) GetStoreKey() string {
@@ -2107,7 +2177,7 @@ type JoinPermit struct {
 
 func (x *JoinPermit) Reset() {
 	*x = JoinPermit{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2189,7 @@ func (x *JoinPermit) String() string {
 func (*JoinPermit) ProtoMessage() {}
 
 func (x *JoinPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2202,7 @@ func (x *JoinPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinPermit.ProtoReflect.Descriptor instead.
 func (*JoinPermit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinPermit) GetPredecessors() []*ClusterRecord {
@@ -2157,7 +2227,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2239,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2252,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
 }
 
 // Invitation asks a node without a cluster ID to join a cluster.
@@ -2195,7 +2265,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2277,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2290,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Invitation) GetClusterId() uint64 {
@@ -2248,7 +2318,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2330,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2343,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LostNodes) GetNodeIds() []uint64 {
@@ -2323,7 +2393,7 @@ type ForcedGroup struct {
 
 func (x *ForcedGroup) Reset() {
 	*x = ForcedGroup{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2405,7 @@ func (x *ForcedGroup) String() string {
 func (*ForcedGroup) ProtoMessage() {}
 
 func (x *ForcedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2418,7 @@ func (x *ForcedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedGroup.ProtoReflect.Descriptor instead.
 func (*ForcedGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForcedGroup) GetFirstHash() uint64 {
@@ -2383,7 +2453,7 @@ type IndexPagesRequest struct {
 
 func (x *IndexPagesRequest) Reset() {
 	*x = IndexPagesRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2465,7 @@ func (x *IndexPagesRequest) String() string {
 func (*IndexPagesRequest) ProtoMessage() {}
 
 func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2478,7 @@ func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
 func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
@@ -2438,7 +2508,7 @@ type CachedCommitsRequest struct {
 
 func (x *CachedCommitsRequest) Reset() {
 	*x = CachedCommitsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2520,7 @@ func (x *CachedCommitsRequest) String() string {
 func (*CachedCommitsRequest) ProtoMessage() {}
 
 func (x *CachedCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2533,7 @@ func (x *CachedCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommitsRequest.ProtoReflect.Descriptor instead.
 func (*CachedCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CachedCommitsRequest) GetSessionId() []byte {
@@ -2504,7 +2574,7 @@ type CachedCommits struct {
 
 func (x *CachedCommits) Reset() {
 	*x = CachedCommits{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2586,7 @@ func (x *CachedCommits) String() string {
 func (*CachedCommits) ProtoMessage() {}
 
 func (x *CachedCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2599,7 @@ func (x *CachedCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommits.ProtoReflect.Descriptor instead.
 func (*CachedCommits) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CachedCommits) GetCommits() []*CachedCommits_Commit {
@@ -2550,7 +2620,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2632,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2645,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -2640,7 +2710,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2722,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2735,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{27}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -3103,7 +3173,7 @@ type CachedCommits_Commit struct {
 
 func (x *CachedCommits_Commit) Reset() {
 	*x = CachedCommits_Commit{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[28]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3185,7 @@ func (x *CachedCommits_Commit) String() string {
 func (*CachedCommits_Commit) ProtoMessage() {}
 
 func (x *CachedCommits_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[28]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3198,7 @@ func (x *CachedCommits_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommits_Commit.ProtoReflect.Descriptor instead.
 func (*CachedCommits_Commit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25, 0}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *CachedCommits_Commit) GetVersion() uint64 {
@@ -3191,7 +3261,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fis_saturated\x18\r \x01(\bR\visSaturated\"S\n" +
 	"\x11ErasureCheckpoint\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12*\n" +
-	"\x11clean_duration_ms\x18\x02 \x01(\x03R\x0fcleanDurationMs\"\xf2\x04\n" +
+	"\x11clean_duration_ms\x18\x02 \x01(\x03R\x0fcleanDurationMs\"\xc3\x05\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -3210,7 +3280,13 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
 	"\x15bucket_format_version\x18P \x01(\rR\x13bucketFormatVersion\x12:\n" +
 	"\x19erase_transition_end_time\x18\x8c\x01 \x01(\x03R\x16eraseTransitionEndTime\x12<\n" +
-	"\x1aprevious_erase_deadline_ms\x18\x8d\x01 \x01(\x03R\x17previousEraseDeadlineMs\"p\n" +
+	"\x1aprevious_erase_deadline_ms\x18\x8d\x01 \x01(\x03R\x17previousEraseDeadlineMs\x12O\n" +
+	"\x11ancestor_erasures\x18\x96\x01 \x03(\v2!.qcommit.internal.AncestorErasureR\x10ancestorErasures\"p\n" +
+	"\x0fAncestorErasure\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12!\n" +
+	"\ferased_until\x18\x03 \x01(\x03R\verasedUntil\"p\n" +
 	"\x0eStoredSettings\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"j\n" +
@@ -3491,7 +3567,7 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(BucketState)(0),                        // 1: qcommit.internal.BucketState
@@ -3499,110 +3575,112 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*NodeRecord)(nil),                      // 3: qcommit.internal.NodeRecord
 	(*ErasureCheckpoint)(nil),               // 4: qcommit.internal.ErasureCheckpoint
 	(*GroupRecord)(nil),                     // 5: qcommit.internal.GroupRecord
-	(*StoredSettings)(nil),                  // 6: qcommit.internal.StoredSettings
-	(*SettingFlags)(nil),                    // 7: qcommit.internal.SettingFlags
-	(*MapUpdate)(nil),                       // 8: qcommit.internal.MapUpdate
-	(*BootstrapPlan)(nil),                   // 9: qcommit.internal.BootstrapPlan
-	(*ClusterRecord)(nil),                   // 10: qcommit.internal.ClusterRecord
-	(*FenceState)(nil),                      // 11: qcommit.internal.FenceState
-	(*FenceNotice)(nil),                     // 12: qcommit.internal.FenceNotice
-	(*GroupReport)(nil),                     // 13: qcommit.internal.GroupReport
-	(*LatencySummary)(nil),                  // 14: qcommit.internal.LatencySummary
-	(*NodeLatency)(nil),                     // 15: qcommit.internal.NodeLatency
-	(*NodeReport)(nil),                      // 16: qcommit.internal.NodeReport
-	(*ProcessReport)(nil),                   // 17: qcommit.internal.ProcessReport
-	(*LeaderHint)(nil),                      // 18: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 19: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 20: qcommit.internal.ProbeRequest
-	(*JoinPermit)(nil),                      // 21: qcommit.internal.JoinPermit
-	(*GetSettingsRequest)(nil),              // 22: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 23: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 24: qcommit.internal.LostNodes
-	(*ForcedGroup)(nil),                     // 25: qcommit.internal.ForcedGroup
-	(*IndexPagesRequest)(nil),               // 26: qcommit.internal.IndexPagesRequest
-	(*CachedCommitsRequest)(nil),            // 27: qcommit.internal.CachedCommitsRequest
-	(*CachedCommits)(nil),                   // 28: qcommit.internal.CachedCommits
-	(*ControlError)(nil),                    // 29: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 30: qcommit.internal.ControlMessage
-	(*CachedCommits_Commit)(nil),            // 31: qcommit.internal.CachedCommits.Commit
-	(*replicationpb.Membership)(nil),        // 32: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 33: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 34: qcommit.v1.PartitionUsage
-	(*formatpb.PartitionRange)(nil),         // 35: qcommit.internal.PartitionRange
-	(*qcommitv1.BucketDamage)(nil),          // 36: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),            // 37: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),      // 38: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 39: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 40: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 41: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 42: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 43: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 44: qcommit.v1.ChangeSettingsRequest
+	(*AncestorErasure)(nil),                 // 6: qcommit.internal.AncestorErasure
+	(*StoredSettings)(nil),                  // 7: qcommit.internal.StoredSettings
+	(*SettingFlags)(nil),                    // 8: qcommit.internal.SettingFlags
+	(*MapUpdate)(nil),                       // 9: qcommit.internal.MapUpdate
+	(*BootstrapPlan)(nil),                   // 10: qcommit.internal.BootstrapPlan
+	(*ClusterRecord)(nil),                   // 11: qcommit.internal.ClusterRecord
+	(*FenceState)(nil),                      // 12: qcommit.internal.FenceState
+	(*FenceNotice)(nil),                     // 13: qcommit.internal.FenceNotice
+	(*GroupReport)(nil),                     // 14: qcommit.internal.GroupReport
+	(*LatencySummary)(nil),                  // 15: qcommit.internal.LatencySummary
+	(*NodeLatency)(nil),                     // 16: qcommit.internal.NodeLatency
+	(*NodeReport)(nil),                      // 17: qcommit.internal.NodeReport
+	(*ProcessReport)(nil),                   // 18: qcommit.internal.ProcessReport
+	(*LeaderHint)(nil),                      // 19: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 20: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 21: qcommit.internal.ProbeRequest
+	(*JoinPermit)(nil),                      // 22: qcommit.internal.JoinPermit
+	(*GetSettingsRequest)(nil),              // 23: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 24: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 25: qcommit.internal.LostNodes
+	(*ForcedGroup)(nil),                     // 26: qcommit.internal.ForcedGroup
+	(*IndexPagesRequest)(nil),               // 27: qcommit.internal.IndexPagesRequest
+	(*CachedCommitsRequest)(nil),            // 28: qcommit.internal.CachedCommitsRequest
+	(*CachedCommits)(nil),                   // 29: qcommit.internal.CachedCommits
+	(*ControlError)(nil),                    // 30: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 31: qcommit.internal.ControlMessage
+	(*CachedCommits_Commit)(nil),            // 32: qcommit.internal.CachedCommits.Commit
+	(*replicationpb.Membership)(nil),        // 33: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 34: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 35: qcommit.v1.PartitionUsage
+	(*formatpb.PartitionRange)(nil),         // 36: qcommit.internal.PartitionRange
+	(*qcommitv1.BucketDamage)(nil),          // 37: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),            // 38: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),      // 39: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 40: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 41: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 42: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 43: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 44: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 45: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
 	4,  // 1: qcommit.internal.NodeRecord.erasure_checkpoints:type_name -> qcommit.internal.ErasureCheckpoint
-	32, // 2: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	33, // 3: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	33, // 4: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	33, // 5: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
-	3,  // 6: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
-	5,  // 7: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
-	8,  // 8: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	10, // 9: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
-	10, // 10: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	32, // 11: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	32, // 12: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
-	34, // 13: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	35, // 14: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
-	36, // 15: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	14, // 16: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
-	14, // 17: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
-	14, // 18: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
-	3,  // 19: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	13, // 20: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	7,  // 21: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	33, // 22: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	15, // 23: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
-	17, // 24: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	37, // 25: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	38, // 26: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	8,  // 27: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	18, // 28: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	1,  // 29: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
-	10, // 30: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
-	25, // 31: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
-	5,  // 32: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	39, // 33: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	31, // 34: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
-	21, // 35: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	16, // 36: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	19, // 37: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	23, // 38: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	29, // 39: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	12, // 40: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	20, // 41: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	24, // 42: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
-	24, // 43: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	26, // 44: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	27, // 45: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
-	28, // 46: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
-	5,  // 47: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	2,  // 48: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	40, // 49: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	41, // 50: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	5,  // 51: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	24, // 52: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	42, // 53: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	43, // 54: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	22, // 55: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	44, // 56: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	33, // 57: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	33, // 2: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	34, // 3: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	6,  // 4: qcommit.internal.GroupRecord.ancestor_erasures:type_name -> qcommit.internal.AncestorErasure
+	34, // 5: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	34, // 6: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	3,  // 7: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
+	5,  // 8: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
+	9,  // 9: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
+	11, // 10: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
+	11, // 11: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
+	33, // 12: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	33, // 13: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
+	35, // 14: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	36, // 15: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
+	37, // 16: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	15, // 17: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
+	15, // 18: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
+	15, // 19: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
+	3,  // 20: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	14, // 21: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	8,  // 22: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	34, // 23: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	16, // 24: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
+	18, // 25: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
+	38, // 26: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	39, // 27: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	9,  // 28: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	19, // 29: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	1,  // 30: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
+	11, // 31: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
+	26, // 32: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
+	5,  // 33: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	40, // 34: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	32, // 35: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
+	22, // 36: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	17, // 37: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	20, // 38: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	24, // 39: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	30, // 40: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	13, // 41: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	21, // 42: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	25, // 43: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
+	25, // 44: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	27, // 45: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	28, // 46: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
+	29, // 47: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
+	5,  // 48: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	2,  // 49: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	41, // 50: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	42, // 51: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	5,  // 52: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	25, // 53: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	43, // 54: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	44, // 55: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	23, // 56: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	45, // 57: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	34, // 58: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -3610,7 +3688,7 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[27].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[28].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
@@ -3641,7 +3719,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
