@@ -5,7 +5,6 @@
 - **Cause:** the [clock samples](bug-clock-jumps-expire-live-sessions.md) counted only the monotonic time of one process.
 - **Fix:** a node saves, on the kernel's monotonic clock and under its boot ID, when each replica applied its newest manifest. The next process continues from there.
 - **Cost:** with a retention, at most one WAL record per second, of 16 bytes per replica.
-- **Limit:** the time across a reboot of the leader's machine does not count. It looks exactly like a forward correction of the clocks at boot, after which
-  0.3.0 deleted live sessions. The delay is at most one retention period of running time.
+- **Limit:** [reboots](bug-reboots-delay-retention.md).
 - **Rejected, without a trial:** the store's timestamps. A store on the same machines or time server jumps with the nodes.
 - **Test:** `TestRestartsNeitherPostponeNorAdvanceRetention`, in which all clocks also jump by two days.

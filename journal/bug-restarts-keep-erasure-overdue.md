@@ -8,7 +8,7 @@
   because the cache dates its files by that clock. The map record has checkpoints: each holds a time before which the node had received all removals,
   and its clean running time since then. The record advances to a checkpoint that has reached the quarter.
 - **Cost:** one WAL record per 30 s while a removal is pending. One map change per 5.6 minutes, with the default deadline, for each returned node with a record.
-  Shorter uptimes do not advance that record.
+  The first changes after a return are 30 s apart, and the interval doubles: with a fixed one, shorter uptimes never advanced the record.
 - **Failed attempt:** with only the node's timer fixed, the map record raised the same problem one restart later.
-- **Tests:** `TestErasureCompletesDespiteFrequentRestarts`, `TestRemovalStaysPendingForRestOfItsIntervalAfterRestart` and
+- **Tests:** `TestErasureRecordAdvancesWithShortUptimes`, `TestErasureCompletesDespiteFrequentRestarts`, `TestRemovalStaysPendingForRestOfItsIntervalAfterRestart` and
   `TestErasureRecordAdvancesOneCleanIntervalAfterCheckpoint`.

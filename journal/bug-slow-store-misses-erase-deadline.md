@@ -14,13 +14,22 @@
   has its unrestricted workload again.
 - **Failed attempts:** waiting for four slow uploads reacted only after 180 s with uploads of a minute. Throttling alone missed the deadline behind an ordinary merge.
 
-## Still open
+## Real processes still missed the deadline
 
-Admission cannot shorten a backlog that it has accepted during an outage, or before the store's rate was known. Until an upload ends, a slow
-store looks like a hanging one, for which no commit may be refused. The script deletes after 25 s, behind about 100 s of backlog, with a deadline of 40 s.
+- **Causes:** the first two uploads took longer than a short deadline, and nothing was refused meanwhile. Memtables grew to their full size behind them,
+  so one upload took 30 to 70 s. A split started the measurement again.
+- **Fix:** the S3 client reports the bytes that leave a backed-up send queue, which distinguishes a slow store from a hanging one. That rate starts the
+  throttling after a sixteenth of the deadline. While such reports arrive, a memtable is sealed at a third of the target drain time.
+- **Result:** one run each, with about 3.5 MB/s of commits. With a store of 1 MB/s and a deadline of 40 s, the erasure ended within 28 s. With 3 MB/s and 80 s,
+  it ended within 53 s.
+- **Failed attempt:** with the reports alone, the delete was flushed in time, but both erasures were overdue after a split.
+- **Cost:** with a short deadline, a requested split waits until the store keeps up. Only Linux reports the send queue.
+- **Tests:** `TestProgressOfUnfinishedUploadsStartsThrottling`, `TestSlowPutReportsProgressBeforeItEnds`, `TestSlowStoreSealsMemtablesEarly`.
 
-Of 52 simulations that were selected for a long outage, a slow store and a high load, 4 missed their deadline before the fix and 2 after it (seeds 1358 and 6041).
-The first began the check with a backlog that was 20 s old, for a deadline of 10 s. A fix needs flushes out of log order, and a log that drops unflushed entries.
+## Open: outage-backlog-misses-erase-deadline
 
-Each split or election also starts the measurement again. With real processes, commits of 3.7 MB/s, a store of 3 MB/s and a deadline of 80 s, throttling
-began after about 20 s, and ended after what was probably a split. The next uploads took 70 s each, and the deadline was missed. It must be many times the duration of one upload.
+An outage must refuse no commit, so its backlog can need longer than the deadline to drain. Refusing every later commit does not shorten it. Refusing the delete
+would keep the session readable. A fix needs flushes out of log order, and a log that drops unflushed entries; it was not attempted.
+
+The simulation showed this in seeds 1358 and 6041 of an earlier commit. The first began its check with a backlog that was 20 s old, for a deadline of 10 s.
+Both pass at `86bef85`, which is no evidence of a fix: each change of the code changes the schedules.

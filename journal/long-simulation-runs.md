@@ -118,7 +118,7 @@ configuration, as no real one does, and the next leader withheld the entry that 
 Seed 5 of `TestSnapshotDoesNotDiscardLogOfUnappliedSplit` was an error of its script. The balancer moved the leadership to the other follower, after which
 the snapshot that the script waits for was never sent. The script now drops transfers in that phase too.
 
-## One failure in 5,000 seeds from 3000000 (open)
+## One failure in 5,000 seeds from 3000000
 
 At `7eec560`, seed 3000635 of `TestRandomFaults` still had `erasure_overdue` for three partitions two minutes after the faults. The reported age
-was 61 hours after three minutes of virtual time, which suggests a clock jump. It has no diagnosis yet.
+was 61 hours after three minutes of virtual time, because [a split had used a fast clock](bug-split-makes-erasure-falsely-overdue.md).

@@ -76,7 +76,8 @@ func TestNewLeaderAdvancesErasureRecordToOldestAncestor(t *testing.T) {
 
 	second := newLeader(left)
 	second.observations.leaders[0] = &controllerpb.GroupReport{
-		Depth: left.Depth, HasAncestorObjects: true, OldestAncestor: &formatpb.PartitionRange{LastHash: parent.LastHash},
+		Depth: left.Depth, HasAncestorObjects: true,
+		OldestAncestor: &formatpb.PartitionRange{LastHash: parent.LastHash},
 	}
 	if pendingTime := second.updateGroupErasure(left, step); pendingTime != erasedUntil {
 		t.Errorf("pending_erasure_time is %d, expected %d", pendingTime, erasedUntil)

@@ -39,7 +39,8 @@ func (t manifestTime) getAppliedTime(clock bootclock.Clock, processStartTime tim
 }
 
 func (p *partition) getManifestDigest() uint64 {
-	return xxhash.Sum64String(fmt.Sprintf("%x/%s", p.group.Log().GetIncarnation(), format.GetManifestID(p.manifest).GetKey()))
+	return xxhash.Sum64String(fmt.Sprintf("%x/%s",
+		p.group.Log().GetIncarnation(), format.GetManifestID(p.manifest).GetKey()))
 }
 
 func decodeManifestTimes(value []byte) []manifestTime {

@@ -120,7 +120,9 @@ func (u *uploader) runUpload(
 	}
 }
 
-func (u *uploader) attemptUpload(ctx context.Context, target *upload, table *memtable, manifest *formatpb.Manifest) error {
+func (u *uploader) attemptUpload(
+	ctx context.Context, target *upload, table *memtable, manifest *formatpb.Manifest,
+) error {
 	p := u.partition
 	job := u.keys.BeginJob()
 	edit, err := p.manager.writeRun(ctx, job, p.group.Log(), table, manifest, target.isUncommitted)

@@ -26,7 +26,7 @@ func TestSplitUnderFastClockMakesNoErasureOverdue(t *testing.T) {
 			m.jumpClock(2 * deadline)
 			s.sleep(3 * time.Second)
 			for _, hash := range []string{"0", "ffffffffffffff00"} {
-				_ = s.splitAtHash(hash) // The leader delays the split beyond the timeout, for the seemingly due erasure.
+				_ = s.splitAtHash(hash) // A seemingly due erasure can delay the split beyond the timeout.
 			}
 			s.sleep(70 * time.Second)
 			m.jumpClock(-2 * deadline)
