@@ -4,7 +4,7 @@
 - **Trigger:** a full voter installs a [blocked leader's snapshot](bug-lagging-full-voter-blocks-drain.md). Before the manifest's PUT, the leader's
   disk is lost, and the voter stops or loses the store. The operator then runs `init --restore` instead of starting that voter.
 - **Effect:** the restore lacks that flush, and `extract` has only the commits in the third log. It says so, and exits with 1.
-- **Fixed parts:** a voter that runs [publishes the manifest itself](bug-extract-omits-unpublished-snapshot.md), and so do `recover` and any later leader.
+- **Fixed parts:** a voter that runs [publishes the manifest itself](bug-extract-skips-unpublished-snapshot.md), and so do `recover` and any later leader.
 - **Test:** `TestExtractionHasCommitThatFullVoterHasDropped` with `-known-bugs`.
 
 | Option, not built | Why |

@@ -1,6 +1,6 @@
 # `extract` omitted the commits of an unpublished snapshot
 
-- **Found by:** the tester of the core, by reading. The simulation then showed it.
+- **Found by:** the testers of the core. On real nodes, 151 acknowledged commits and a delete were missing.
 - **Symptom:** a full voter had installed a [blocked leader's snapshot](bug-lagging-full-voter-blocks-drain.md), and the leader failed before the
   manifest's PUT. A restore lacked that flush. `extract` printed none of its commits and exited with 0, even with the leader's directory.
 - **Cause:** the voter's log has no entries before the snapshot, but is at least as new as any other, so `extract` chose it. Only a leader
