@@ -48,6 +48,9 @@ func (f *Forwarder) ForwardWrite(ctx context.Context, request *pb.Request, callb
 		call.request.PrecedingCommitIds = append(call.request.PrecedingCommitIds, strings.Clone(commitID))
 	}
 	call.request.TimeoutMs = request.TimeoutMs
+	if request.TokenName != f.client.dialer.hello.TokenName {
+		call.request.TokenName = strings.Clone(request.TokenName)
+	}
 	call.callback = func(_ *CommitResponse, err error) { callback(call.response, err) }
 	return f.client.submit(ctx, call)
 }

@@ -60,11 +60,12 @@ type Waiter[T any] struct {
 	// Cause is nil unless ExpireGroup has ended the wait.
 	Cause error
 
-	client                *owner
-	element               *list.Element // nil after the request has left the queue
-	arrival               *list.Element
-	cost, size, heapIndex int
-	arrivalTime           time.Duration
+	client                    *owner
+	element                   *list.Element // nil after the request has left the queue
+	arrival                   *list.Element
+	cost, size                int
+	heapIndex, groupHeapIndex int
+	arrivalTime               time.Duration
 }
 
 // Queue divides a fixed capacity among requests, and holds those that must wait. It has no clock and no
@@ -74,11 +75,13 @@ type Waiter[T any] struct {
 //     the other groups leave of their token's part. So whoever stalls or floods cannot exclude the others.
 //  2. Admission does not depend on the request's own cost, so small requests cannot starve a large one. Each
 //     limit can therefore be exceeded by one request.
-//  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its oldest
-//     request and round-robin by client, so that the delay is divided between clients of high and low rates.
+//  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its most
+//     urgent request and round-robin by client, so that the delay is divided between clients of high and low rates.
+//     The most urgent one expires first, and takes every turn after a quarter of its timeout. Once the backlog has
+//     had refusals, it is the oldest.
 //     A request that has already had its turn (Request.IsResumed) comes first.
 //  4. A request expires unless it can be finished within three quarters of its timeout. The group's throughput
-//     predicts the execution time, which counts for at most one quarter.
+//     predicts the execution time, which counts for at most half of it.
 //  5. A backlog is bounded by maxBacklogSize for each token. While a group refuses a third of its requests, its
 //     backlog is also bounded by what it serves in half of a request's timeout. A bound applies to the clients that
 //     have at least an equal part of it, and twice maxBacklogSize to all. Both shrink so that a token gets at most
@@ -87,9 +90,10 @@ type Queue[T any] struct {
 	capacity, maxBacklogSize int
 	root                     owner
 	// tokens is never pruned, because its keys come from the cluster's token file.
-	tokens      map[string]*owner
-	expiries    expiryHeap[T]
-	spareOwners []*owner
+	tokens       map[string]*owner
+	expiries     expiryHeap
+	arrivalCount uint64
+	spareOwners  []*owner
 }
 
 // owner is the root, a token, a group or a client.
@@ -101,8 +105,9 @@ type owner struct {
 	heldCost, backlogCost, backlogSize int
 	// waiting holds the children that have a backlog or, for a client, its waiters. The front is next.
 	waiting list.List
-	// arrivals holds all waiters of a group, the oldest first.
+	// arrivals holds all waiters of a group, the oldest first. expiries holds the same waiters.
 	arrivals         list.List
+	expiries         expiryHeap
 	isRoundRobinNext bool
 	// throughput is that of the current backlog of a group.
 	throughput throughputMeter
@@ -189,6 +194,16 @@ func (q *Queue[T]) CheckBacklog(request Request) (err error) {
 	return err
 }
 
+// HasOverdueRequest reports whether the client of key waits in a group with a request that expired before limit.
+func (q *Queue[T]) HasOverdueRequest(key Key, limit time.Duration) bool {
+	group := q.getToken(key.Token).children[key.Group]
+	if group == nil || group.children[key.Client] == nil {
+		return false
+	}
+	expiryTime := group.expiries[0].time // It is 0 for a resumed request.
+	return expiryTime > 0 && expiryTime < limit
+}
+
 // Enqueue makes request wait. The caller then calls Dequeue if CanAdmit returns true.
 func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[T] {
 	token := q.getToken(request.Token)
@@ -201,7 +216,9 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	waiter := &Waiter[T]{Value: value, client: client, cost: request.Cost, size: request.Size, arrivalTime: now}
 	waiter.element = client.waiting.PushBack(waiter)
 	waiter.arrival = group.arrivals.PushBack(waiter)
-	heap.Push(&q.expiries, expiry[T]{now + request.GetMaxWaitTime(), waiter})
+	q.arrivalCount++
+	expiryTime := now + request.GetMaxWaitTime()
+	heap.Push(&q.expiries, expiry{expiryTime, q.arrivalCount, waiter, &waiter.heapIndex})
 	for o := client; o != &q.root; o = o.parent {
 		if o.backlogSize == 0 {
 			o.element = o.parent.waiting.PushBack(o)
@@ -215,7 +232,9 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 		group.arrivals.MoveToFront(waiter.arrival)
 		group.waiting.MoveToFront(client.element)
 		token.waiting.MoveToFront(group.element)
+		expiryTime = 0
 	}
+	heap.Push(&group.expiries, expiry{expiryTime, q.arrivalCount, waiter, &waiter.groupHeapIndex})
 	return waiter
 }
 
@@ -226,15 +245,16 @@ func (q *Queue[T]) CanAdmit() bool { return q.findNextGroup() != nil }
 // caller also calls it periodically, so that expired ones are refused in time.
 func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 	if len(q.expiries) > 0 && q.expiries[0].time <= now {
-		return q.expireWaiter(now, q.expiries[0].waiter)
+		return q.expireWaiter(now, q.expiries[0].waiter.(*Waiter[T]))
 	}
 	group := q.findNextGroup()
 	if group == nil {
 		return nil
 	}
-	waiter := group.selectWaiter().(*Waiter[T])
+	waiter := selectClient[T](now, group).waiting.Front().Value.(*Waiter[T])
 	expiryTime := q.expiries[waiter.heapIndex].time
-	executionTime := min(group.throughput.estimateDuration(group.heldCost), (expiryTime-waiter.arrivalTime)/3)
+	executionTime := min(group.throughput.estimateDuration(group.heldCost),
+		getMaxExecutionTime(waiter.arrivalTime, expiryTime))
 	if now+executionTime >= expiryTime {
 		return q.expireWaiter(now, waiter)
 	}
@@ -279,6 +299,7 @@ func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
 	group.arrivals.Remove(waiter.arrival)
 	waiter.element = nil
 	heap.Remove(&q.expiries, waiter.heapIndex)
+	heap.Remove(&group.expiries, waiter.groupHeapIndex)
 	for o := client; o != &q.root; o = o.parent {
 		o.backlogSize -= waiter.size
 		o.backlogCost -= waiter.cost
@@ -387,16 +408,27 @@ func (q *Queue[T]) pruneOwner(o *owner) {
 	}
 }
 
-// selectWaiter applies rule 3 to a group.
-func (o *owner) selectWaiter() any {
-	isRoundRobin := o.isRoundRobinNext
-	o.isRoundRobinNext = !isRoundRobin
-	if !isRoundRobin {
-		return o.arrivals.Front().Value
+// selectClient applies rule 3 to group.
+func selectClient[T any](now time.Duration, group *owner) *owner {
+	isRoundRobin := group.isRoundRobinNext
+	group.isRoundRobinNext = !isRoundRobin
+	// With an excess no order serves every request, and short timeouts must not displace long ones or quiet clients.
+	urgent := group.arrivals.Front().Value.(*Waiter[T])
+	if first := group.expiries[0]; !group.throughput.hasExcess {
+		urgent = first.waiter.(*Waiter[T])
+		isRoundRobin = isRoundRobin && now+getMaxExecutionTime(urgent.arrivalTime, first.time) < first.time
 	}
-	client := o.waiting.Front().Value.(*owner)
-	o.waiting.MoveToBack(client.element)
-	return client.waiting.Front().Value
+	if !isRoundRobin {
+		return urgent.client
+	}
+	client := group.waiting.Front().Value.(*owner)
+	group.waiting.MoveToBack(client.element)
+	return client
+}
+
+// getMaxExecutionTime returns the most by which rule 4 advances expiryTime, which is half of the timeout.
+func getMaxExecutionTime(arrivalTime, expiryTime time.Duration) time.Duration {
+	return (expiryTime - arrivalTime) * 2 / 3
 }
 
 func (o *owner) addCost(cost int) {

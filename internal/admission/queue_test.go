@@ -216,3 +216,19 @@ func TestGoodputHoldsInOverloadAndLatencyRecovers(t *testing.T) {
 		t.Errorf("%d requests were acknowledged in overload, expected %d", acknowledgedCount, expected)
 	}
 }
+
+// A call that was redirected after a wait at another node arrives last, with the least time left.
+func TestUrgentRequestOvertakesOnlyOtherClients(t *testing.T) {
+	q := NewQueue[string](1, 100)
+	for _, name := range []string{"a1v", "a1w", "a1x", "a1y", "a1y urgent"} {
+		request := newRequest(name)
+		if len(name) > 3 {
+			request.Timeout /= 4
+		}
+		q.Enqueue(0, request, name)
+	}
+	expected := []string{"a1y", "a1v", "a1y urgent", "a1w", "a1x"}
+	if order := dequeueAll(q, 0); !slices.Equal(order, expected) {
+		t.Errorf("the order is %v, expected %v", order, expected)
+	}
+}

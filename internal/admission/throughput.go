@@ -13,6 +13,8 @@ type throughputMeter struct {
 	offeredCost, admittedCost, refusedCost int
 	// periods holds the last two complete periods, the older one first.
 	periods [2]throughputPeriod
+	// hasExcess is set if any complete period had a refusal.
+	hasExcess bool
 }
 
 type throughputPeriod struct {
@@ -36,7 +38,10 @@ func (m *throughputMeter) addAdmission(now time.Duration, cost int) {
 		costPerSecond: float64(m.admittedCost) / duration.Seconds(),
 		isOverloaded:  2*excessCost >= m.admittedCost,
 	}
-	*m = throughputMeter{startTime: now, periods: [2]throughputPeriod{m.periods[1], finished}}
+	*m = throughputMeter{
+		startTime: now, periods: [2]throughputPeriod{m.periods[1], finished},
+		hasExcess: m.hasExcess || m.refusedCost > 0,
+	}
 }
 
 // isOverloaded reports whether a third of the requests were refused in one period, and at least a third of the load has

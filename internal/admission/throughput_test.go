@@ -100,3 +100,25 @@ func TestExpiryAllowsForTheExecutionTime(t *testing.T) {
 		t.Errorf("got %+v, expected expiries, and latencies within three quarters of %v", result, modelTimeout)
 	}
 }
+
+func TestExpiryAllowsForAnExecutionOfHalfTheTimeout(t *testing.T) {
+	m := newPartitionModel()
+	m.runLoad(5*time.Second, 2, 1)
+	result := m.runLoad(10*time.Second, 2, 1)
+	if result.completedCount != 10_000 || result.longestLatency > 1510*time.Millisecond {
+		t.Errorf("got %+v, expected 10,000 requests within three quarters of %v", result, modelTimeout)
+	}
+}
+
+func TestShortTimeoutsDoNotDisplaceLongOnesInALastingExcess(t *testing.T) {
+	m := newPartitionModel()
+	m.runLoad(10*time.Second, 4, 3)
+	var last *Waiter[time.Duration]
+	for range 500 {
+		last = m.queue.Enqueue(m.now, newModelRequest("long", time.Minute), m.now)
+	}
+	m.runLoad(modelTimeout, 4, 3)
+	if !last.Grant.IsHeld() {
+		t.Errorf("a request with a long timeout still waits after %v", modelTimeout)
+	}
+}

@@ -11,8 +11,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// maxForwarderCount is the number of tokens that get their own connections to the leaders, and with them
-// their own part of the capacity there. Further tokens share one more forwarder.
+// maxForwarderCount is the number of tokens that get their own connections to the leaders. Further tokens share
+// one more forwarder, whose requests name their tokens.
 const maxForwarderCount = 8
 
 // gateway bounds the connections in a large cluster. A client gets a partition map that names a few nodes, and
@@ -106,6 +106,7 @@ func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.E
 	if request.TimeoutMs > 0 {
 		request.TimeoutMs -= uint32(pending.waitTime.Milliseconds()) // A request expires before this reaches 0.
 	}
+	request.TokenName = s.token.name
 	pending.retainData()
 	deliverResult := func(response *pb.Response, err error) {
 		if err != nil {

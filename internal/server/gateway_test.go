@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/admission"
@@ -210,4 +211,22 @@ func TestGatewayForwardsQueuedWritesAfterTheirBatchIsReleased(t *testing.T) {
 	for _, response := range receiveResponses(t, stream, count) {
 		requireResponseCode(t, response, 0)
 	}
+}
+
+func TestTokensThatShareAForwarderHaveTheirOwnQueues(t *testing.T) {
+	leader := startSecuredFixture(t)
+	gateway := startGateway(t, leader.fixture)
+	for index := range maxForwarderCount {
+		gateway.server.gateway.getForwarder(strconv.Itoa(index))
+	}
+	execution := leader.server.streamResources.execution
+	held, _ := execution.tryAcquire(admission.Key{Token: "writer"}, admission.ExecutionCapacity/2)
+	writer, request := gateway.openFramedStream(leader.tokens["writer"]), newGatewayCommit("a", 1)
+	request.TimeoutMs, request.TokenName = longTimeoutMs, "tenant" // A client cannot choose its queue.
+	sendRequests(t, writer, request)
+	waitUntil(t, "the commit waits for its token's capacity", func() bool { return execution.countWaiters() == 1 })
+	tenant := gateway.openFramedStream(leader.tokens["tenant"])
+	requireResponseCode(t, executeRequest(t, tenant, newGatewayCommit("t/a", 1)), 0)
+	held.release()
+	requireResponseCode(t, receiveResponses(t, writer, 1)[0], 0)
 }

@@ -12,8 +12,8 @@ const maxInputLag = 100 * time.Millisecond
 // fell behind, requests would use up their timeouts in the sockets, and be executed after their callers have left.
 // So reading has priority over execution.
 type inputLag struct {
-	// passStartTime is relative to clockOrigin, and 0 between passes. Both fields hold a time.Duration.
-	passStartTime, lastPassDuration atomic.Int64
+	// passStartTime is relative to clockOrigin, and 0 between passes. All three hold a time.Duration.
+	passStartTime, lastPassDuration, previousPassDuration atomic.Int64
 	// passEnd has capacity 1.
 	passEnd chan struct{}
 }
@@ -22,7 +22,7 @@ func (l *inputLag) startPass(now time.Time) { l.passStartTime.Store(int64(now.Su
 
 func (l *inputLag) finishPass() {
 	startTime := l.passStartTime.Swap(0)
-	l.lastPassDuration.Store(int64(time.Since(clockOrigin)) - startTime)
+	l.previousPassDuration.Store(l.lastPassDuration.Swap(int64(time.Since(clockOrigin)) - startTime))
 	signal(l.passEnd)
 }
 
@@ -33,4 +33,9 @@ func (l *inputLag) getDuration() time.Duration {
 		return 0
 	}
 	return time.Since(clockOrigin) - time.Duration(startTime-l.lastPassDuration.Load())
+}
+
+// getLastingDuration is getDuration for passes as long as the shorter of the last two, so one stall does not raise it.
+func (l *inputLag) getLastingDuration() time.Duration {
+	return min(l.getDuration(), 2*time.Duration(min(l.lastPassDuration.Load(), l.previousPassDuration.Load())))
 }

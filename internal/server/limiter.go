@@ -96,6 +96,11 @@ func (l *limiter) isShared() bool {
 func (l *limiter) checkBacklog(request admission.Request) *pb.Error {
 	l.mutex.Lock()
 	err := l.queue.CheckBacklog(request)
+	// The dispatcher is one goroutine among many receivers. If they added requests faster than it removes expired ones,
+	// it would admit none, and refuse each after its caller has left.
+	if l.queue.HasOverdueRequest(request.Key, time.Since(clockOrigin)-2*waiterCheckInterval) {
+		err = admission.ErrWaitTooLong
+	}
 	l.mutex.Unlock()
 	switch {
 	case err == nil:

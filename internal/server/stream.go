@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +48,8 @@ type stream struct {
 	request pb.Request
 	routes  *pb.Routes
 	// inputLag bounds the time that the current batch has waited for a goroutine of its connection.
-	inputLag time.Duration
+	// lastingInputLag is the same without its longest stall.
+	inputLag, lastingInputLag time.Duration
 }
 
 // newStream returns a stream that calls wakeSender when its outbox has changed. ctx must end after it.
@@ -96,7 +98,11 @@ func (s *stream) receiveBatch(receive func() (requestBuffer, error)) error {
 		return err
 	}
 	submit := func(submission backend.Submission) { s.server.options.Backend.Submit(submission) }
-	return s.processBatch(buffer, submit)
+	err = s.processBatch(buffer, submit)
+	if s.waitingCount.Load() > 0 {
+		runtime.Gosched() // Receivers whose input never ends would leave the dispatcher and the event loop little time.
+	}
+	return err
 }
 
 // processBatch takes ownership of buffer. It does not block if the outbox has

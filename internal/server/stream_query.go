@@ -34,7 +34,7 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 	}
 	q := &streamQuery{
 		pendingRequest: pending, stream: s, request: request, operation: getOperationLabel(request),
-		timeout: getTimeout(decoded), memory: reservation{caller: s.getQueryCaller(decoded)}, ctx: s.queryContext,
+		timeout: getTimeout(decoded), memory: reservation{caller: s.getRequestCaller(decoded)}, ctx: s.queryContext,
 	}
 	q.sessionID = getSessionID(request) // A query outlives the buffer of its batch.
 	if s.forwarder != nil && !isLongCall(q.operation) && q.operation != operationDeletePrefix {
@@ -59,9 +59,9 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 	return nil
 }
 
-// getQueryCaller returns the caller whose capacity request takes. A node forwards the requests of many tokens on one
+// getRequestCaller returns the caller whose capacity request takes. A node forwards the requests of many tokens on one
 // connection.
-func (s *stream) getQueryCaller(request *pb.Request) *caller {
+func (s *stream) getRequestCaller(request *pb.Request) *caller {
 	if request.TokenName == "" || !s.credential.IsNode() {
 		return s.caller
 	}

@@ -29,13 +29,18 @@ func (s *stream) admitRequest(run *requestRun, batch *receivedBatch, data []byte
 		return
 	}
 	pending.sessionID = sessionID
+	if isInputTooLate(request, len(data), s.lastingInputLag) {
+		run.refuseRequest(pending, getOperationLabel(getOperation(request)), s.resources.execution.earlyRefusal)
+		return
+	}
 	// A write must not overtake one that waits. So while any does, the stream's requests pass through the queue,
 	// and are grouped by the same partition map.
 	hasWaitingRequests := s.waitingCount.Load() > 0
 	if !hasWaitingRequests {
 		s.routes = s.server.options.GetRoutes()
 	}
-	key, cost := s.getPartitionKey(s.routes, sessionID), admission.GetExecutionCost(len(data))
+	key := s.getRequestCaller(request).getPartitionKey(s.routes, sessionID)
+	cost := admission.GetExecutionCost(len(data))
 	if !hasWaitingRequests {
 		s.lastWaitTime.Store(0)
 		pending.execution, _ = s.resources.execution.tryAcquire(key, cost)
@@ -45,12 +50,23 @@ func (s *stream) admitRequest(run *requestRun, batch *receivedBatch, data []byte
 		return
 	}
 	queued := admission.Request{Key: key, Cost: cost, Size: waitingRequestSize, Timeout: s.getRemainingTime(request)}
-	if refusal := s.resources.execution.checkBacklog(queued); refusal != nil {
+	refusal := s.resources.execution.checkBacklog(queued)
+	// All tokens share the poller, so its lag refuses no request that has found capacity.
+	if isInputTooLate(request, len(data), s.server.requestPoller.lag.getLastingDuration()) {
+		refusal = s.resources.execution.earlyRefusal
+	}
+	if refusal != nil {
 		run.refuseRequest(pending, getOperationLabel(getOperation(request)), refusal)
 		return
 	}
 	run.submitWrites() // The dispatcher could otherwise submit this request before them.
 	s.enqueueRequest(queued, data, request, pending)
+}
+
+// isInputTooLate reports whether lastingLag exceeds what getRemainingTime deducts for request, whose caller would
+// then time out. Input arrives faster than the node handles it, and only refusals let the receiver catch up.
+func isInputTooLate(request *pb.Request, size int, lastingLag time.Duration) bool {
+	return lastingLag >= maxInputLag && lastingLag >= getTimeout(request)/2 && size <= admission.MaxChargedSize
 }
 
 // getQueuedSessionID returns false for a request that takes no execution capacity, because it may wait for a

@@ -1616,7 +1616,7 @@ type Request struct {
 	ListPartitionV2 *ListPartitionRequest `protobuf:"bytes,13,opt,name=list_partition_v2,json=listPartitionV2,proto3" json:"list_partition_v2,omitempty"`
 	// Any node executes this operation, whichever partitions it leads.
 	DeletePrefix *DeletePrefixRequest `protobuf:"bytes,14,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
-	// Only from a node: the name of the token whose capacity a forwarded request other than a write takes.
+	// Only from a node: the name of the token whose capacity a forwarded request takes.
 	TokenName     string `protobuf:"bytes,15,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

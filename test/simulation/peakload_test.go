@@ -202,7 +202,7 @@ func TestSlowCPUAtPeakLoadFailsNoCommit(t *testing.T) {
 	}, requireNoFailure)
 }
 
-// The two faults together leave no spare capacity, so calls may be refused while they last.
+// The two faults together leave no spare capacity, so redirected calls join a long backlog with little time left.
 func TestKillBesideSaturatedNodeAtPeakLoadRecovers(t *testing.T) {
 	runAtPeakLoad(t, func(f *fleet) {
 		saturated, leader := f.machines[2], f.machines[1]
@@ -217,14 +217,7 @@ func TestKillBesideSaturatedNodeAtPeakLoadRecovers(t *testing.T) {
 		saturated.cpu.costFactor /= 2
 		f.sleep(faultDuration)
 		restart()
-	}, func(f *fleet, start, end time.Duration) {
-		if *checksKnownBugs {
-			requireNoFailure(f, start, end) // kill-beside-saturated-node-fails-commits
-		}
-		if count := f.computeFigures(start+5*time.Second, timeLimit).countFailures(); count > 0 {
-			f.fail("%d calls failed while the killed node was the only fault; expected none", count)
-		}
-	})
+	}, requireNoFailure)
 }
 
 // One follower lacks the leader's last entries, so only the other can win the elections. That one has less capacity.

@@ -25,9 +25,13 @@ func (m *machine) hadSlowClockSince(startTime time.Duration) bool {
 
 // getRecordedError returns the error for the history, whose model has no clock and expects invalid_argument only for
 // an index out of range. Two slow clocks also refuse a correctly dated commit ID, which must then have no effect.
+// That is the known issue repeated-time-refuses-generated-ids.
 func (sim *simulatedCluster) getRecordedError(refused *attempt, received *pb.Error) *pb.Error {
 	if !strings.HasPrefix(received.Message, "commit_id is dated") || refused.commitIDTime > sim.main.Now().UnixMicro() {
 		return received
+	}
+	if refused.commitIDTime == 0 {
+		sim.fail("%s refused a commit ID without a time for its date: %w", refused.target.address, received)
 	}
 	if !sim.hasTwoSlowClocks(refused) {
 		sim.fail("%s refused a correctly dated commit ID without two slow clocks in its partition: %w",

@@ -48,8 +48,6 @@ type Conn struct {
 	pause time.Duration
 	// isPaused is set from the start of a pause to the end of the pass that follows it.
 	isPaused bool
-	// emptyTime is when the connection's goroutine last found no input. It is zero while there is no goroutine.
-	emptyTime time.Time
 }
 
 // NewConn takes over the socket of source, and closes source also after an error.
@@ -122,12 +120,17 @@ func (c *Conn) Close() error {
 func (c *Conn) PauseInput(duration time.Duration) { c.pause = duration }
 
 // GetInputLag, called from ReceiveMessage, returns for how long further input has been waiting after every message.
-// That bounds the age of the current one.
-func (c *Conn) GetInputLag() time.Duration {
-	if c.emptyTime.IsZero() {
-		return 0
-	}
-	return time.Since(c.emptyTime)
+// That bounds the age of the current one. lastingLag omits the longest interval between two messages, and so any one
+// stall of the reader.
+func (c *Conn) GetInputLag() (lag, lastingLag time.Duration) {
+	backlog := &c.socket.backlog
+	lag = backlog.lastMessageTime.Sub(backlog.startTime)
+	return lag, lag - backlog.longestInterval
+}
+
+func (c *Conn) receiveMessage(source io.Reader) error {
+	c.socket.backlog.addMessage(time.Now())
+	return c.handler.ReceiveMessage(source)
 }
 
 func (c *Conn) resumeInput() {
@@ -183,15 +186,15 @@ func (c *Conn) receiveRemainder() {
 // goroutine busy. It then registers c.
 func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
 	c.socket.waitFile = c.socket.acquireWaitFile()
-	c.emptyTime = time.Now()
+	c.socket.backlog = inputBacklog{}
 	source := &prefixedReader{prefix: prefix, rest: c}
 	for isBusy := true; isBusy && err == nil; source.size = 0 {
 		err = c.receiveUntil(source, time.Now().Add(busyWindow))
-		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize
+		// On a busy processor, a window can end with little input received and much unread.
+		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize || !c.socket.backlog.startTime.IsZero()
 	}
 	releaseWaitFile(c.socket.waitFile)
 	c.socket.waitFile = nil
-	c.emptyTime = time.Time{}
 	if err != nil {
 		return err
 	}
@@ -204,12 +207,12 @@ func (c *Conn) receiveUntil(source *prefixedReader, deadline time.Time) error {
 			return err
 		}
 		if !c.socket.hasInput() {
+			c.socket.backlog = inputBacklog{}
 			if c.socket.waitUntilReady(unix.POLLIN, deadline) != nil {
 				return nil
 			}
-			c.emptyTime = time.Now()
 		}
-		if err := c.handler.ReceiveMessage(source); err != nil {
+		if err := c.receiveMessage(source); err != nil {
 			return err
 		}
 	}
@@ -224,7 +227,7 @@ func (c *Conn) receiveBuffered(source *prefixedReader) (err error) {
 		if len(source.prefix) == 0 {
 			break
 		}
-		err = c.handler.ReceiveMessage(source)
+		err = c.receiveMessage(source)
 	}
 	return err
 }

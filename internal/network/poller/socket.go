@@ -34,6 +34,8 @@ type socket struct {
 	// With isBuffered, Write only appends to output, because crypto/tls cannot resume a write.
 	isBuffered bool
 
+	// backlog belongs to the reader, which resets it whenever it finds no input.
+	backlog inputBacklog
 	// waitFile, if set, serves the reader's waits, which otherwise duplicate the descriptor each time.
 	waitFile *os.File
 
@@ -89,6 +91,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		if s.isPolling || !errors.Is(err, errWouldBlock) {
 			return size, err
 		}
+		s.backlog = inputBacklog{}
 		if err := s.waitUntilReady(unix.POLLIN, s.readDeadline); err != nil {
 			return 0, err
 		}

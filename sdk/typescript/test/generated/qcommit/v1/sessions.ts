@@ -280,7 +280,7 @@ export interface Request {
   deletePrefix:
     | DeletePrefixRequest
     | undefined;
-  /** Only from a node: the name of the token whose capacity a forwarded request other than a write takes. */
+  /** Only from a node: the name of the token whose capacity a forwarded request takes. */
   tokenName: string;
 }
 
