@@ -121,6 +121,16 @@ func (call *call) newFailedRetryError(details *Error) error {
 	return newRequestError(call.newOutcomeUnknownError("a retry failed with " + details.Error()))
 }
 
+// newExpirationError is for details with IsExpired. The message starts with backend.ExpiredCommitIDMessagePrefix only
+// if no attempt of call can have taken effect.
+func (call *call) newExpirationError(details *Error) error {
+	if call.isOutcomeUnknown && details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		details = details.CloneVT()
+		details.Message = "an earlier attempt may have taken effect: " + details.Message
+	}
+	return newRequestError(details)
+}
+
 // isConclusive reports whether details proves that no attempt of the write has taken effect and
 // that none still can. A delayed attempt could yet succeed after any other error.
 func (call *call) isConclusive(details *Error) bool {

@@ -55,7 +55,7 @@ func (c *Client) handleErrorLocked(call *call, details *Error) {
 		c.failOverLocked(call, details)
 	}
 	call.endAttemptLocked()
-	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
+	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && !details.IsExpired && call.isWrite() {
 		call.isOutcomeUnknown = true
 	}
 	// A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
@@ -67,7 +67,7 @@ func (c *Client) handleErrorLocked(call *call, details *Error) {
 	case details.Code == pb.ErrorCode_ERROR_CODE_NOT_LEADER:
 		c.retryLocked(call, details, 0)
 	case details.IsExpired:
-		c.failLocked(call, newRequestError(details))
+		c.failLocked(call, call.newExpirationError(details))
 	case c.isForwarder:
 		c.failForwardedCallLocked(call, details)
 	case details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER:

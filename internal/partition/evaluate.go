@@ -130,7 +130,7 @@ func (e *evaluator) checkCommitID(write queuedWrite) verdict {
 		return e.checkReplay(write)
 	case e.state.isCommitIDExpired(write.CommitIDTime):
 		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"commit_id was created at %s, before the deduplication window; if the request is new, "+
+			backend.ExpiredCommitIDMessagePrefix+"%s, before the deduplication window; if the request is new, "+
 				"correct the client's clock",
 			time.UnixMicro(write.CommitIDTime).UTC().Format(time.RFC3339))
 		expiration.IsExpired = true

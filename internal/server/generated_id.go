@@ -12,24 +12,26 @@ import (
 
 // executeWithGeneratedID runs a write whose caller has sent no commit ID.
 //
-// If this node's clock is wrong, the leader refuses the time in a generated ID. That result means that no attempt
-// took effect within the deduplication window. The write is then repeated with an ID without
-// a time, which the leader applies only if the first attempt is still within that window.
-func executeWithGeneratedID(
+// If this node's clock is wrong, the leader refuses the time in a generated ID. If no attempt can have taken effect,
+// the write is then repeated with an ID without a time. The age of the call is no such proof, because both clocks of a
+// suspended machine can stop.
+func (s *Server) executeWithGeneratedID(
 	ctx context.Context, executeWrite func(ctx context.Context, commitID string) (message, error),
 ) (message, error) {
 	startTime := time.Now()
-	response, firstError := executeWrite(ctx, backend.NewCommitID(startTime))
-	refusal := backend.ConvertError(firstError)
-	if !refusal.GetIsExpired() && !strings.HasPrefix(refusal.GetMessage(), backend.FutureCommitIDMessagePrefix) {
-		return response, firstError
+	response, err := executeWrite(ctx, backend.NewCommitID(startTime))
+	if err == nil || !s.isTimeRefusedWithoutEffect(backend.ConvertError(err)) {
+		return response, err
 	}
-	response, err := executeWrite(backend.WithFirstSendTime(ctx, startTime), rand.Text())
-	code := backend.ConvertError(err).GetCode()
-	// The leader evaluates conditions after it has checked the age. Other errors can precede that check.
-	isEvaluated := code == pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
-	if err != nil && refusal.IsExpired && !isEvaluated && code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
-		return nil, firstError
+	return executeWrite(backend.WithFirstSendTime(ctx, startTime), rand.Text())
+}
+
+// isTimeRefusedWithoutEffect reports whether refusal is a leader's own refusal of the time in a commit ID. Each
+// forwarder prefixes the message if one of its attempts has an unknown outcome. A gateway of release 0.3.0 does not do
+// so for an expired ID.
+func (s *Server) isTimeRefusedWithoutEffect(refusal *pb.Error) bool {
+	if strings.HasPrefix(refusal.Message, backend.ExpiredCommitIDMessagePrefix) {
+		return s.isCursorFormatEnabled() // Then no node runs that release.
 	}
-	return response, err
+	return strings.HasPrefix(refusal.Message, backend.FutureCommitIDMessagePrefix)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -26,10 +27,12 @@ func (b skewedBackend) Submit(submissions ...backend.Submission) {
 func TestWriteWithoutCommitIDSurvivesWrongClock(t *testing.T) {
 	for _, timeError := range []*pb.Error{
 		backend.NewInvalidArgumentError("commit_id is dated 2100"),
-		{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true},
+		newExpiration(),
 	} {
-		leader := startFixture(t, Options{Backend: skewedBackend{newMemoryBackend(), timeError}})
-		follower := startFixture(t, Options{GetRoutes: leader.getRoutes})
+		leader := startFixture(t, Options{
+			Backend: skewedBackend{newMemoryBackend(), timeError}, IsCursorFormatEnabled: isUpgraded,
+		})
+		follower := startFixture(t, Options{GetRoutes: leader.getRoutes, IsCursorFormatEnabled: isUpgraded})
 		redirect := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER}
 		follower.backend.update(func() { follower.backend.refusal = redirect })
 		for _, f := range []*fixture{leader, follower} {
@@ -38,4 +41,52 @@ func TestWriteWithoutCommitIDSurvivesWrongClock(t *testing.T) {
 			f.post("delete", `{"session_id":"a"}`).expect(t, 200, `"deleted":true`)
 		}
 	}
+}
+
+func isUpgraded() bool { return true }
+
+func newExpiration() *pb.Error {
+	return &pb.Error{
+		Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true, Message: "commit_id was created at 2000",
+	}
+}
+
+// interruptedBackend reports an unknown outcome for its first write.
+type interruptedBackend struct {
+	skewedBackend
+	hasReceivedWrite atomic.Bool
+}
+
+func (b *interruptedBackend) Submit(submissions ...backend.Submission) {
+	target := b.skewedBackend
+	if len(submissions) > 0 && len(submissions[0].Writes) > 0 && !b.hasReceivedWrite.Swap(true) {
+		target.timeError = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN}
+	}
+	target.Submit(submissions...)
+}
+
+// A node whose clocks stop in a suspension measures no delay between the first attempt and the expiration.
+func TestGeneratedIDIsNotReplacedAfterUnknownOutcome(t *testing.T) {
+	for _, routing := range []Routing{RoutingDirect, RoutingGateway} {
+		leader := startFixture(t, Options{
+			Backend: &interruptedBackend{skewedBackend: skewedBackend{newMemoryBackend(), newExpiration()}},
+		})
+		nextHop := leader
+		if routing == RoutingGateway {
+			nextHop = startGateway(t, leader)
+		}
+		follower := startFixture(t, Options{GetRoutes: nextHop.getRoutes, IsCursorFormatEnabled: isUpgraded})
+		redirect := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER}
+		follower.backend.update(func() { follower.backend.refusal = redirect })
+		follower.post("commit", `{"session_id":"a","messages":[1]}`).expect(t, 504, "an earlier attempt may have")
+	}
+}
+
+func TestExpiredGeneratedIDIsNotReplacedBesideOldGateways(t *testing.T) {
+	leader := startFixture(t, Options{
+		Backend: skewedBackend{newMemoryBackend(), newExpiration()},
+
+		IsCursorFormatEnabled: func() bool { return false },
+	})
+	leader.post("commit", `{"session_id":"a","messages":[1]}`).expect(t, 504, "outcome_unknown")
 }

@@ -234,7 +234,7 @@ func (s *Server) executeCommit(
 	ctx context.Context, c *caller, principal *security.Principal, request *pb.CommitRequest,
 ) (message, error) {
 	if request.CommitId == "" {
-		return executeWithGeneratedID(ctx, func(ctx context.Context, commitID string) (message, error) {
+		return s.executeWithGeneratedID(ctx, func(ctx context.Context, commitID string) (message, error) {
 			request.CommitId = commitID
 			return s.executeCommit(ctx, c, principal, request)
 		})
@@ -286,7 +286,7 @@ func (s *Server) executeDelete(
 	ctx context.Context, c *caller, principal *security.Principal, request *pb.DeleteRequest,
 ) (message, error) {
 	if request.CommitId == "" {
-		return executeWithGeneratedID(ctx, func(ctx context.Context, commitID string) (message, error) {
+		return s.executeWithGeneratedID(ctx, func(ctx context.Context, commitID string) (message, error) {
 			request.CommitId = commitID
 			return s.executeDelete(ctx, c, principal, request)
 		})

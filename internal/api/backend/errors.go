@@ -39,3 +39,6 @@ func ConvertError(err error) *pb.Error {
 
 // FutureCommitIDMessagePrefix starts the refusal of a commit ID that is dated in the future, in every release.
 const FutureCommitIDMessagePrefix = "commit_id is dated "
+
+// ExpiredCommitIDMessagePrefix starts a leader's refusal of an expired generated commit ID, in every release.
+const ExpiredCommitIDMessagePrefix = "commit_id was created at "
