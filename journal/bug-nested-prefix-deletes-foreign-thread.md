@@ -6,7 +6,8 @@
 - **Fix:** A new session's metadata has its prefix's size. A match needs no read, and after a mismatch a failed read fails the
   deletion.
 - **Open:** A thread that SDK 0.3.0 created is still deleted. Its messages do not depend on the prefix, so no reader can tell
-  its owner.
+  its owner. Thread `42` of `app/acme/` and thread `acme/42` of `app/` have the same session ID and messages, and `delete_thread("acme/42")` must keep the first
+  and delete the second. Refusing both would make every old thread undeletable whose ID has a slash.
 - **Cost:** One `stat` per deletion, and about 26 bytes of metadata per thread in the index.
 - **Test:** `langgraph-threads.test.ts` and `test_langgraph_runs.py`: deletes only its own thread while the object store is
   unavailable.

@@ -13,13 +13,23 @@ export function combineComparisons(history: History, comparisons: Comparison[]):
   return history.messages.filter((message) => concurrentMessages.has(message));
 }
 
+export interface SourceStart {
+  firstIndex: number;
+  index: number;
+  rewriteVersion: number;
+}
+
 /** The messages that one caller has read or written. */
 export class CompactionSource {
+  readonly #readMessages: Message[];
+
   /** With a `start`, the earlier messages belong to the source too, and are identified by their position. */
   constructor(
     private messages: Message[],
-    private readonly start?: { firstIndex: number; index: number; rewriteVersion: number },
-  ) {}
+    readonly start?: SourceStart,
+  ) {
+    this.#readMessages = messages;
+  }
 
   /** Returns a source for the session up to the end of `history`, which keeps only the last item in memory. */
   static fromLastItem({ messages, indexes, rewriteVersion }: History): CompactionSource {
@@ -38,6 +48,17 @@ export class CompactionSource {
     );
   }
 
+  /** Returns the unchanged prefix of the read, and the other items. Both omit control messages. */
+  splitItems(): { readItems: Message[]; addedItems: Message[] } {
+    const changedIndex = this.messages.findIndex((message, index) => message !== this.#readMessages[index]);
+    const readCount = changedIndex < 0 ? this.messages.length : changedIndex;
+    const isItem = (message: Message) => !isControl(Buffer.from(message));
+    return {
+      readItems: this.messages.slice(0, readCount).filter(isItem),
+      addedItems: this.messages.slice(readCount).filter(isItem),
+    };
+  }
+
   /** Returns the messages that others have added to `history`, or undefined if it lacks a message of this source. */
   findConcurrentMessages({ messages, indexes, rewriteVersion }: History): Buffer[] | undefined {
     const { start } = this;
@@ -54,8 +75,17 @@ export class CompactionSource {
 function subtractMessages<Element extends Message>(messages: Element[], removed: Message[]): Element[] {
   if (messages.length === 0 || removed.length === 0) return messages;
   const getKey = (message: Message) => Buffer.from(message).toString("latin1");
+  return subtractKeys(messages, removed.map(getKey), getKey);
+}
+
+/** Removes the first element of `messages` with each of `keys`. */
+export function subtractKeys<Element>(
+  messages: Element[],
+  keys: string[],
+  getKey: (message: Element) => string,
+): Element[] {
   const counts = new Map<string, number>();
-  for (const key of removed.map(getKey)) counts.set(key, (counts.get(key) ?? 0) + 1);
+  for (const key of keys) counts.set(key, (counts.get(key) ?? 0) + 1);
   return messages.filter((message) => {
     const key = getKey(message);
     const count = counts.get(key) ?? 0;

@@ -1,6 +1,7 @@
-// Call IDs can repeat, so they identify no run. A run refers to its pauses by random IDs in its RunContext instead.
+// Call IDs can repeat, so they identify no run. A run carries its pauses in its RunContext instead.
 // Each reference is the approval record of a tool that does not exist, because a RunState serializes those.
 import type { RunContext } from "@openai/agents";
+import type { Fingerprint } from "./agent-fingerprints.js";
 
 const keyPrefix = "qcommit/pause ";
 
@@ -9,6 +10,8 @@ export interface PauseReference {
   pauseId: string;
   /** The tool calls that had no result at the pause. */
   callIds: string[];
+  /** The input of each run that can have paused. It is empty if one of them is unknown. */
+  fingerprints: Fingerprint[];
   /** The session has stored a result of one of the calls, or a summary of it. */
   isAnswered: boolean;
 }

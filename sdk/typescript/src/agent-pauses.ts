@@ -1,25 +1,13 @@
 // A run of the OpenAI Agents SDK that pauses for a tool approval can resume in another process, and does not read its
-// input again. So the write that pauses it has a control message, which identifies the items that it has read.
-import { createHash } from "node:crypto";
-import type { AgentInputItem, RunContext } from "@openai/agents";
-import { combineComparisons, CompactionSource, type Comparison } from "./agent-compaction.js";
-import { decodeControl, encodeControl, type History, isControl } from "./agent-history.js";
+// input again. So its RunContext has a fingerprint of that input.
+import type { RunContext } from "@openai/agents";
+import { combineComparisons, type Comparison } from "./agent-compaction.js";
+import { extendFingerprint, type Fingerprint, findUnreadMessages, hasUnreadSummary } from "./agent-fingerprints.js";
+import type { History } from "./agent-history.js";
 import { decodeItem } from "./agent-items.js";
 import type { PauseReference } from "./agent-pause-references.js";
-import { findPendingIds, getCallId, getResultId } from "./agent-tool-calls.js";
+import { getCallId, getResultId } from "./agent-tool-calls.js";
 import type { Message } from "./types.js";
-
-/** Older SDKs accept a control message of the kind "transaction" with any ID. */
-const pauseOperationId = "qcommit/pause";
-
-interface Pause {
-  pauseId: string;
-  /** The number of items in the session after the write, and their digest. */
-  itemCount: number;
-  digest: string;
-  /** Those of the items that the run has neither read nor added. */
-  unreadOffsets: number[];
-}
 
 /** The method by which a `RunState` serializes its context. */
 interface SerializableContext {
@@ -34,105 +22,68 @@ export function getDecidedIds(runContext: RunContext): Set<string> {
   return new Set([...decisions, invocationIds].flat().filter((callId) => typeof callId === "string"));
 }
 
-function computeDigest(messages: Message[]): string {
-  const hash = createHash("sha256");
-  for (const message of messages) hash.update(`${Buffer.byteLength(message)} `).update(message);
-  return hash.digest("base64url");
+/** What a `RunContext` and the session show about the runs that have resumed. */
+export interface ResumptionEvidence {
+  references: PauseReference[];
+  decidedIds: Set<string | undefined>;
+  /** The decided calls whose results may not be stored. A rejection is only stored with the run's output. */
+  unansweredIds: string[];
+  /** The pauses whose runs have resumed, and are not known to have ended. */
+  activePauseIds: Set<string>;
+  /** What a run has appended since it resumed. */
+  addedMessages: Message[];
 }
 
-/** `messages` are all items of the session after the write. `unreadMessages` are elements of it. */
-export function encodePause(pauseId: string, messages: Message[], unreadMessages: Message[]): string {
-  const unread = new Set(unreadMessages);
-  const pause: Pause = {
-    pauseId,
-    itemCount: messages.length,
-    digest: computeDigest(messages),
-    unreadOffsets: messages.flatMap((message, offset) => (unread.has(message) ? offset : [])),
-  };
-  return encodeControl("transaction", pauseOperationId, JSON.stringify(pause));
-}
-
-export function decodePause(message: Buffer): Pause | undefined {
-  const control = decodeControl(message);
-  if (control?.[0] !== "transaction" || control[1] !== pauseOperationId) return undefined;
-  return JSON.parse(control[2]) as Pause;
-}
-
-/** Compares a history with the pauses from which a run with `decidedIds` can have resumed. */
+/** The pauses from which the caller can have resumed. */
 export class ResumedSource {
-  readonly #messages: Buffer[];
-  readonly #items: (AgentInputItem | undefined)[];
-  readonly #pauses: Pause[];
-  readonly #addedResultIds: string[];
+  /** Empty if the input at one of the pauses is unknown. */
+  readonly fingerprints: Fingerprint[];
 
-  /** The run has appended `addedMessages` since it resumed. */
-  constructor(
-    private readonly history: History,
-    private readonly decidedIds: Set<string | undefined>,
-    private readonly references: PauseReference[],
-    private readonly addedMessages: Message[],
-  ) {
-    this.#messages = history.messages.filter((message) => !isControl(message));
-    this.#items = this.#messages.map((message) => decodeItem(message));
-    this.#pauses = history.messages.flatMap((message) => decodePause(message) ?? []);
-    this.#addedResultIds = addedMessages.flatMap((message) => getResultId(decodeItem(Buffer.from(message))) ?? []);
+  constructor(private readonly evidence: ResumptionEvidence) {
+    const { addedMessages } = evidence;
+    const resultIds = addedMessages.flatMap((message) => getResultId(decodeItem(Buffer.from(message))) ?? []);
+    const resumedReferences = this.#findReferences(resultIds);
+    const candidates = resultIds.length > 0 && resumedReferences.length === 0 ? [] : this.#findCandidates(resultIds);
+    const isKnown = candidates.every(({ fingerprints }) => fingerprints.length > 0);
+    this.fingerprints = (isKnown ? candidates : []).flatMap((reference) => {
+      const ownMessages = resumedReferences.includes(reference) ? addedMessages : [];
+      return reference.fingerprints.map((fingerprint) => extendFingerprint(fingerprint, ownMessages));
+    });
   }
 
-  /** Returns the decided calls whose results are not stored. A rejection is only stored with the run's output. */
-  findUnansweredIds(): string[] {
-    return findPendingIds(this.#items).filter((callId) => this.decidedIds.has(callId));
-  }
-
-  findConcurrentMessages(): Comparison {
-    const decidedReferences = this.#findReferences([...this.decidedIds]);
-    const resumedReferences = this.#findReferences(this.#addedResultIds);
-    if (decidedReferences.length === 0 || (this.#addedResultIds.length > 0 && resumedReferences.length === 0)) {
-      return this.#compareWithoutPause();
+  /** Returns undefined only if the caller has resumed and its input was removed, instead of summarized by another run. */
+  findConcurrentMessages(history: History, hasOtherCallers: boolean): Comparison {
+    const { addedMessages, decidedIds } = this.evidence;
+    if (this.fingerprints.length === 0) {
+      // The runner stores a call before its result, so one that was not summarized has been removed.
+      const items = history.messages.map((message) => decodeItem(message));
+      const mayHaveCall = items.some((item) => item?.type === "compaction" || decidedIds.has(getCallId(item)));
+      return mayHaveCall || addedMessages.length === 0 ? "unknown" : undefined;
     }
-    // A shared RunContext can have the references and decisions of other runs too.
+    const comparisons = this.fingerprints.map((fingerprint) => {
+      return (
+        findUnreadMessages(fingerprint, history) ?? (hasUnreadSummary(fingerprint, history) ? "unknown" : undefined)
+      );
+    });
+    const hasResumed = addedMessages.length > 0 || !hasOtherCallers;
+    if (hasResumed && comparisons.every((comparison) => !comparison)) return undefined;
+    return combineComparisons(history, comparisons) ?? "unknown";
+  }
+
+  /** A shared RunContext can have the references and decisions of other runs too. */
+  #findCandidates(resultIds: string[]): PauseReference[] {
+    const { references, decidedIds, unansweredIds, activePauseIds } = this.evidence;
+    const decidedReferences = this.#findReferences([...decidedIds]);
     const candidates = new Set([
-      ...decidedReferences.slice(-1),
-      ...decidedReferences.filter(({ pauseId, isAnswered }) => !isAnswered && !this.#findPause(pauseId)),
-      ...resumedReferences,
-      ...this.#findReferences(this.findUnansweredIds()),
+      ...this.#findReferences(decidedReferences.at(-1)?.callIds ?? []),
+      ...decidedReferences.filter(({ isAnswered }) => !isAnswered),
+      ...this.#findReferences([...resultIds, ...unansweredIds]),
+      ...references.filter(({ pauseId }) => activePauseIds.has(pauseId)),
     ]);
-    const comparisons = [...candidates].map((reference) => this.#comparePause(reference));
-    return combineComparisons(this.history, comparisons);
+    return [...candidates];
   }
 
   #findReferences(callIds: (string | undefined)[]): PauseReference[] {
-    return this.references.filter((reference) => reference.callIds.some((callId) => callIds.includes(callId)));
-  }
-
-  #findPause(pauseId: string): Pause | undefined {
-    return this.#pauses.find((pause) => pause.pauseId === pauseId);
-  }
-
-  #compareWithoutPause(): Comparison {
-    // The runner stores a call before its result, so one that was not summarized has been removed.
-    const mayHaveCall = this.#items.some((item) => item?.type === "compaction" || this.decidedIds.has(getCallId(item)));
-    return mayHaveCall || this.#addedResultIds.length === 0 ? "unknown" : undefined;
-  }
-
-  #comparePause({ pauseId, callIds }: PauseReference): Comparison {
-    const pause = this.#findPause(pauseId);
-    if (!pause) return this.#compareWithoutPause();
-    const { itemCount, digest, unreadOffsets } = pause;
-    const messages = this.#messages.slice(0, itemCount);
-    if (computeDigest(messages) !== digest) return undefined;
-    const unread = new Set(unreadOffsets);
-    const addedSource = new CompactionSource(this.addedMessages);
-    const laterMessages = addedSource.findConcurrentMessages({
-      ...this.history,
-      messages: this.#messages.slice(itemCount),
-    });
-    if (!laterMessages) return undefined;
-    // An earlier attempt to resume the run may have stored results. Each call has only one.
-    const ownIds = new Set<string | undefined>(callIds);
-    for (const callId of this.#addedResultIds) ownIds.delete(callId);
-    return [
-      ...messages.filter((_, offset) => unread.has(offset)),
-      ...laterMessages.filter((message) => !ownIds.delete(getResultId(decodeItem(message)))),
-    ];
+    return this.evidence.references.filter((reference) => reference.callIds.some((id) => callIds.includes(id)));
   }
 }

@@ -15,6 +15,8 @@ function getRejectedIds(runContext: RunContext): string[] {
 /** Tracks the runs and rejections of one `RunContext` in one session, across session objects. */
 export class RejectionTracker {
   runCount = 0;
+  /** The pauses whose runs have stored a result, and are not known to have ended. */
+  readonly activePauseIds = new Set<string>();
   readonly #answeredIds = new Set<string>();
 
   constructor(private readonly runContext: RunContext) {}

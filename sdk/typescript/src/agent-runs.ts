@@ -2,11 +2,13 @@
 // share a RunContext, a subclass can omit it, and the session does not observe the end of a failed run.
 //
 // So a compaction must be valid for every run that can have made it. A run's input is only known from its read or from
-// the control message of its pause, and is never inferred from the current items.
+// the fingerprint of its pause, and is never inferred from the current items.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { type AgentInputItem, getCurrentSpan, type RunContext } from "@openai/agents";
 import { combineComparisons, CompactionSource, type Comparison } from "./agent-compaction.js";
+import { createFingerprint, type Fingerprint } from "./agent-fingerprints.js";
 import type { History } from "./agent-history.js";
+import { decodeItem } from "./agent-items.js";
 import { getPauseReferences } from "./agent-pause-references.js";
 import { getDecidedIds, ResumedSource } from "./agent-pauses.js";
 import { getRejectionTracker, type RejectionTracker } from "./agent-rejections.js";
@@ -31,6 +33,15 @@ export interface RunStart {
 interface Run extends RunStart {
   /** Undefined once the run has ended or paused. */
   source: CompactionSource | undefined;
+  /** The compaction of another run has discarded `source`, although this run may still be active. */
+  isSourceDiscarded?: boolean;
+}
+
+/** The inputs of the runs that can have made a call. */
+interface Inputs {
+  sources: CompactionSource[];
+  resumedSource?: ResumedSource;
+  hasUnknownInput: boolean;
 }
 
 interface Read {
@@ -85,15 +96,18 @@ export class ContextRuns {
     const run = this.#findCallers().at(-1);
     const decidedIds = new Set<string | undefined>(runContext && getDecidedIds(runContext));
     const resultIds = items.map(getResultId);
-    const lacksPause = !runContext || !this.#hasUnansweredPause(runContext, resultIds);
+    const pauseIds = runContext ? this.#findUnansweredPauseIds(runContext, resultIds) : [];
+    const lacksPause = pauseIds.length === 0;
     return () => {
+      if (runContext) this.#updateActivePauses(runContext, pauseIds, hasModelOutput(items), run !== undefined);
       if (hasModelOutput(items)) {
         if (run) run.source = undefined;
         this.#resumption = findPendingIds(items).length > 0 ? { messages: [], readId: lastReadId } : undefined;
         return;
       }
       run?.source?.recordWrite([], messages);
-      if (resultIds.some((callId) => decidedIds.has(callId))) {
+      // The decision for a call of an agent tool has the ID of the inner call.
+      if (!lacksPause || resultIds.some((callId) => decidedIds.has(callId))) {
         this.#resumption = { messages, readId: lastReadId, lacksPause };
       }
     };
@@ -102,47 +116,89 @@ export class ContextRuns {
   /** Ends all runs after a compaction. Only a known caller whose summary was stored continues, from an empty source. */
   resetSources(isReplaced: boolean): void {
     const [caller, ...otherCallers] = this.#findCallers();
-    for (const run of this.#runs) run.source = undefined;
+    for (const run of this.#runs) {
+      if (run.source && run !== caller) run.isSourceDiscarded = true;
+      run.source = undefined;
+    }
     this.#resumption = undefined;
     if (caller && isReplaced && otherCallers.length === 0) caller.source = new CompactionSource([]);
   }
 
   /** Compares `history` with the input of every run that can be the caller. */
   findConcurrentMessages(history: History, runContext: RunContext): Comparison {
+    const getPendingIds = () => findPendingIds(history.messages.map((message) => decodeItem(message)));
+    const { sources, resumedSource, hasUnknownInput } = this.#findInputs(runContext, getPendingIds);
+    const comparisons: Comparison[] = sources.map((source) => source.findConcurrentMessages(history));
+    if (resumedSource) comparisons.push(resumedSource.findConcurrentMessages(history, sources.length > 0));
+    if (hasUnknownInput) comparisons.push("unknown");
+    return combineComparisons(history, comparisons);
+  }
+
+  /** Returns the input of every run that can be the caller, or none if one of them is unknown. */
+  createFingerprints(runContext: RunContext): Fingerprint[] {
+    // Without a read, only the references show which calls have results.
+    const references = getPauseReferences(runContext, this.sessionId);
+    const answeredIds = new Set(references.flatMap(({ isAnswered, callIds }) => (isAnswered ? callIds : [])));
+    const getPendingIds = () => [...getDecidedIds(runContext)].filter((callId) => !answeredIds.has(callId));
+    const { sources, resumedSource, hasUnknownInput } = this.#findInputs(runContext, getPendingIds);
+    if (hasUnknownInput || resumedSource?.fingerprints.length === 0) return [];
+    const fingerprints = [...sources.map(createFingerprint), ...(resumedSource?.fingerprints ?? [])];
+    return fingerprints.length > maxRunCount ? [] : fingerprints;
+  }
+
+  #findInputs(runContext: RunContext, getPendingIds: () => string[]): Inputs {
     const callers = this.#findCallers();
-    const comparisons: Comparison[] = callers.map(({ source }) => source?.findConcurrentMessages(history));
+    const sources = callers.flatMap(({ source }) => source ?? []);
     const decidedIds = getDecidedIds(runContext);
     const { readId = 0, decisionCount = 0 } = callers[0] ?? {};
     const references = getPauseReferences(runContext, this.sessionId);
     const rejections = getRejectionTracker(runContext, this.sessionId);
+    const { activePauseIds } = rejections;
     const rejectedIds = rejections.findUnansweredIds();
-    const hasRejectedPause = this.#hasUnansweredPause(runContext, rejectedIds);
-    if (rejections.runCount > 1 && rejectedIds.length > 0) comparisons.push("unknown");
+    const hasRejectedPause = this.#findUnansweredPauseIds(runContext, rejectedIds).length > 0;
+    const inheritedRuns = this.#findInheritedRuns();
+    const mayBeActivePause = activePauseIds.size > 0 && !inheritedRuns;
+    const inputs: Inputs = { sources, hasUnknownInput: rejections.runCount > 1 && rejectedIds.length > 0 };
+    if (inheritedRuns?.[0]?.isSourceDiscarded) inputs.hasUnknownInput = true;
     // A resumed run has no read, so it can inherit that of a failed run with the same context.
-    if (hasRejectedPause || decidedIds.size > (this.#resumption ? 0 : decisionCount)) {
-      const source = new ResumedSource(history, decidedIds, references, this.#resumption?.messages ?? []);
-      const mayBeResumed = (this.#resumption?.readId ?? 0) >= readId || source.findUnansweredIds().length > 0;
-      if (hasRejectedPause || mayBeResumed) comparisons.push(source.findConcurrentMessages());
-      // The references belong to other runs if the caller's decision has none.
-      const referencedIds = references.flatMap(({ callIds }) => callIds);
-      const isRejectionUnreferenced = !hasRejectedPause && rejectedIds.some((id) => !referencedIds.includes(id));
-      if (mayBeResumed && (this.#resumption?.lacksPause || isRejectionUnreferenced)) comparisons.push("unknown");
-    }
-    return combineComparisons(history, comparisons);
+    const hasNewDecision = decidedIds.size > (this.#resumption ? 0 : decisionCount);
+    if (!hasRejectedPause && !mayBeActivePause && !hasNewDecision) return inputs;
+    const unansweredIds = getPendingIds().filter((callId) => decidedIds.has(callId));
+    const mayBeResumed = mayBeActivePause || (this.#resumption?.readId ?? 0) >= readId || unansweredIds.length > 0;
+    if (!hasRejectedPause && !mayBeResumed) return inputs;
+    const addedMessages = this.#resumption?.messages ?? [];
+    for (const { isAnswered, callIds } of references) if (isAnswered) for (const id of callIds) decidedIds.add(id);
+    inputs.resumedSource = new ResumedSource({ references, decidedIds, unansweredIds, activePauseIds, addedMessages });
+    // The references belong to other runs if the caller's decision has none.
+    const referencedIds = references.flatMap(({ callIds }) => callIds);
+    const isRejectionUnreferenced = !hasRejectedPause && rejectedIds.some((id) => !referencedIds.includes(id));
+    if (mayBeResumed && (this.#resumption?.lacksPause || isRejectionUnreferenced)) inputs.hasUnknownInput = true;
+    return inputs;
   }
 
-  #hasUnansweredPause(runContext: RunContext, callIds: (string | undefined)[]): boolean {
-    return getPauseReferences(runContext, this.sessionId).some(
-      (reference) => !reference.isAnswered && reference.callIds.some((callId) => callIds.includes(callId)),
-    );
+  /** A write answers `pauseIds`, and may end its run. It ends an earlier pause's run only if no other can have made it. */
+  #updateActivePauses(runContext: RunContext, pauseIds: string[], endsRun: boolean, hasOtherCaller: boolean): void {
+    const { activePauseIds } = getRejectionTracker(runContext, this.sessionId);
+    if (!endsRun) for (const pauseId of pauseIds) activePauseIds.add(pauseId);
+    else if (!hasOtherCaller && pauseIds.length === 0 && activePauseIds.size === 1) activePauseIds.clear();
+  }
+
+  #findUnansweredPauseIds(runContext: RunContext, callIds: (string | undefined)[]): string[] {
+    return getPauseReferences(runContext, this.sessionId)
+      .filter((reference) => !reference.isAnswered && reference.callIds.some((callId) => callIds.includes(callId)))
+      .map(({ pauseId }) => pauseId);
   }
 
   /** Returns the active runs that can be the caller: all, unless the asynchronous context names the outermost one. */
   #findCallers(): Run[] {
+    return (this.#findInheritedRuns() ?? this.#runs).filter(({ source }) => source);
+  }
+
+  #findInheritedRuns(): Run[] | undefined {
     const readIds = callerReadIds.getStore() ?? [];
     const inherited = readIds.flatMap((readId) => this.#runs.find((run) => run.readId === readId) ?? []);
     const outermostIndex = inherited.findLastIndex(({ isNested }) => !isNested);
-    return (outermostIndex < 0 ? this.#runs : inherited.slice(outermostIndex)).filter(({ source }) => source);
+    return outermostIndex < 0 ? undefined : inherited.slice(outermostIndex);
   }
 }
 

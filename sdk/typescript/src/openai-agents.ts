@@ -9,17 +9,18 @@ import {
   type SessionHistoryTransactionAwareSession,
 } from "@openai/agents";
 import { CompactionSource } from "./agent-compaction.js";
+import { createFingerprint, extendFingerprint, type Fingerprint } from "./agent-fingerprints.js";
 import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
 import { markPausesAnswered, setPauseReference } from "./agent-pause-references.js";
-import { decodePause, encodePause, getDecidedIds } from "./agent-pauses.js";
+import { getDecidedIds } from "./agent-pauses.js";
 import { getRejectionTracker } from "./agent-rejections.js";
 import { RunTracker, startRead } from "./agent-runs.js";
 import { findPendingIds, getResultId } from "./agent-tool-calls.js";
 import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
-import { HistoryChangedError, StoreUnavailableError, UnavailableError } from "./errors.js";
+import { HistoryChangedError } from "./errors.js";
 import { ItemCache } from "./item-cache.js";
 import { type Schema, validateOptions } from "./options.js";
 import type { Message, WriteOptions } from "./types.js";
@@ -105,7 +106,10 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     if (messages.length === 0) return;
     // The caller may reuse its array during the write.
     items = [...items];
-    const pauseId = runContext && this.#registerPause(items, runContext);
+    if (runContext) {
+      const runs = this.#tracker.getRuns(runContext);
+      this.#registerPause(items, messages, runContext, () => runs.createFingerprints(runContext));
+    }
     await this.#runWrite(async () => {
       // A read during the write creates another source, which may have `messages` already.
       const directSource = runContext ? undefined : this.#directSource;
@@ -113,8 +117,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       const recordItems = this.#tracker
         .getRuns(runContext)
         .prepareAppend(items, runContext ? messages : [], runContext);
-      if (pauseId) await retryOnConflict(() => this.#appendPendingCalls(pauseId, messages, runContext));
-      else await this.#store.writeMessages(messages, { kind: "append" });
+      await this.#store.writeMessages(messages, { kind: "append" });
       directSource?.recordWrite([], messages);
       recordItems();
       if (runContext) this.#markAnswered(runContext, new Set(items.map(getResultId)));
@@ -159,21 +162,24 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const messages = encodeItems(items);
     items = [...items];
-    const pauseId = runContext && this.#registerPause(items, runContext);
     const outcome = await this.#runWrite(() =>
-      retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext, pauseId)),
+      retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext)),
     );
     if (runContext) {
       const decidedIds = getDecidedIds(runContext);
       if (outcome === "replaced") markPausesAnswered(runContext, this.#sessionId, decidedIds);
-      getRejectionTracker(runContext, this.#sessionId).markAnswered(decidedIds);
+      const rejections = getRejectionTracker(runContext, this.#sessionId);
+      rejections.markAnswered(decidedIds);
+      rejections.activePauseIds.clear();
+      const sources = outcome === "replaced" ? [new CompactionSource([])] : [];
+      this.#registerPause(items, messages, runContext, () => sources.map(createFingerprint));
     }
     const runs = this.#tracker.getRuns(runContext);
     runs.resetSources(outcome === "replaced");
     runs.prepareAppend(items, messages, runContext)();
     if (outcome !== "refused") return;
     throw new HistoryChangedError(
-      `session ${JSON.stringify(this.#sessionId)} was deleted or truncated after the read of the compacted history`,
+      `session ${JSON.stringify(this.#sessionId)} was deleted, truncated or compacted after the read of the compacted history`,
     );
   }
 
@@ -190,13 +196,23 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     await this.#updateMessages((messages) => applyTransaction(messages, transaction), runContext);
   }
 
-  /** Returns a new pause ID, to which `runContext` then refers, or undefined if `items` have no pending call. */
-  #registerPause(items: AgentInputItem[], runContext: RunContext): string | undefined {
+  /** If `items` have a pending call, records in `runContext` that its run's input is one of `getInputs` and `messages`. */
+  #registerPause(
+    items: AgentInputItem[],
+    messages: Message[],
+    runContext: RunContext,
+    getInputs: () => Fingerprint[],
+  ): void {
     const callIds = findPendingIds(items);
-    if (callIds.length === 0) return undefined;
-    const pauseId = randomUUID();
-    setPauseReference(runContext, { sessionId: this.#sessionId, pauseId, callIds, isAnswered: false });
-    return pauseId;
+    if (callIds.length === 0) return;
+    const fingerprints = getInputs().map((input) => extendFingerprint(input, messages, callIds));
+    setPauseReference(runContext, {
+      sessionId: this.#sessionId,
+      pauseId: randomUUID(),
+      callIds,
+      fingerprints,
+      isAnswered: false,
+    });
   }
 
   #markAnswered(runContext: RunContext, callIds: Set<string | undefined>): void {
@@ -204,26 +220,10 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     getRejectionTracker(runContext, this.#sessionId).markAnswered(callIds);
   }
 
-  async #appendPendingCalls(pauseId: string, messages: Message[], runContext: RunContext): Promise<void> {
-    let history: History;
-    try {
-      history = await this.#store.readHistory();
-    } catch (error) {
-      if (!(error instanceof StoreUnavailableError || error instanceof UnavailableError)) throw error;
-      // An append must succeed without the object store. Only a later compaction needs the control message.
-      return this.#store.writeMessages(messages, { kind: "append" });
-    }
-    const unreadMessages = this.#tracker.getRuns(runContext).findConcurrentMessages(history, runContext);
-    const itemMessages = [...history.messages.filter((message) => !isControl(message)), ...messages];
-    const controls = Array.isArray(unreadMessages) ? [encodePause(pauseId, itemMessages, unreadMessages)] : [];
-    await this.#store.updateHistory(history, [...history.messages, ...controls, ...messages]);
-  }
-
   async #replaceReadHistory(
     items: AgentInputItem[],
     replacement: Message[],
     runContext: RunContext | undefined,
-    pauseId: string | undefined,
   ): Promise<"replaced" | "appended" | "refused"> {
     const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
     const history = await this.#store.readHistory();
@@ -239,9 +239,10 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       );
       return "appended";
     }
+    // The runner omits everything before the last compaction item from a model's input, so only one can be stored.
+    if (concurrentMessages.some((message) => decodeItem(message)?.type === "compaction")) return "refused";
     const messages = [...replacement.slice(0, summaryCount), ...concurrentMessages, ...replacement.slice(summaryCount)];
-    const controls: Message[] = history.messages.filter((message) => isControl(message) && !decodePause(message));
-    if (pauseId) controls.push(encodePause(pauseId, messages, concurrentMessages));
+    const controls = history.messages.filter(isControl);
     await this.#store.writeMessages([...controls, ...messages], { kind: "replace", expectedVersion: history.version });
     if (!runContext) this.#directSource &&= new CompactionSource(replacement);
     return "replaced";

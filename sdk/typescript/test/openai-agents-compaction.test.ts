@@ -180,10 +180,12 @@ test.each([false, true])("keeps an item that was added before a run's pause, wit
     if (deletes) await session.clearSession();
     await session.addItems([user("cancel")]);
   };
-  await runWithApproval(await session.getSessionId(), { beforePause });
+  const run = runWithApproval(await session.getSessionId(), { beforePause });
+  if (deletes) await expect(run).rejects.toThrow(HistoryChangedError);
+  else await run;
   const items = await session.getItems();
   expect(items).toEqual(deletes ? expect.not.arrayContaining([summary]) : [summary, user("cancel"), reply]);
-  expect(items).toEqual(expect.arrayContaining([user("cancel"), reply]));
+  expect(items).toContainEqual(user("cancel"));
 });
 
 test("compacts with a reused RunContext after clearSession", async () => {
@@ -232,9 +234,8 @@ describe.each(["replaceItems", "popItem", "trimBefore"])("after a removal by %s"
   test("stores no summary of a resumed run", async () => {
     const { session, otherSession } = await createSessions();
     const run = runWithApproval(await session.getSessionId(), { duringPause: () => removeItem(session, otherSession) });
-    // replaceItems removes the control message of the pause too, so the run's input is unknown.
-    if (method === "replaceItems") expect(await run.then(() => session.getItems())).toContainEqual(user("redacted"));
-    else await expect(run).rejects.toThrow(HistoryChangedError);
+    await expect(run).rejects.toThrow(HistoryChangedError);
+    if (method === "replaceItems") expect(await session.getItems()).toContainEqual(user("redacted"));
     expect(await session.getItems()).not.toContainEqual(summary);
   });
 
@@ -276,7 +277,69 @@ test("does not attribute a resumed run's compaction to a failed run that read no
   await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
 });
 
+test("pauses a run without a read, and compacts it after it resumes", async () => {
+  const { session } = await createSessions();
+  const readAll = vi.spyOn(cluster.client, "readAll");
+  onTestFinished(() => readAll.mockRestore());
+  await runWithApproval(await session.getSessionId(), {
+    beforePause: () => void readAll.mockClear().mockRejectedValue(new StoreUnavailableError("the store is down")),
+    duringPause: () => {
+      expect(readAll).not.toHaveBeenCalled();
+      readAll.mockRestore();
+    },
+  });
+  expect(await session.getItems()).toEqual([summary, reply]);
+});
+
+test.each([false, true])("compacts after an approval inside an agent tool, with deletion %s", async (deletes) => {
+  const { session } = await createSessions();
+  const innerAgent = createAgent([[createCall("pay")], [assistantMessage("paid")]], approvalTools);
+  const tools = [innerAgent.clone({ name: "inner" }).asTool({ toolName: "nested", toolDescription: "nested" })];
+  const agent = createAgent([[createCall("nested")], [summary, assistantMessage("reply")]], tools);
+  const { state } = await runner.run(agent, "question", { session });
+  if (deletes) await session.clearSession();
+  await session.addItems([user("cancel")]);
+  for (const interruption of state.getInterruptions()) state.approve(interruption);
+  const run = runner.run(agent, state, { session });
+  if (deletes) await expect(run).rejects.toThrow(HistoryChangedError);
+  else expect(await run.then(() => session.getItems())).toEqual([summary, user("cancel"), reply]);
+});
+
+test("keeps the turn of a concurrently resumed run with the same RunContext", async () => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  const agent = createAgent([[createCall("pay")]], approvalTools);
+  const otherCall = { ...createCall("pay"), callId: "other" };
+  const otherAgent = createAgent([[otherCall], [assistantMessage("other reply")]], approvalTools);
+  const run = await runner.run(agent, "question", { session, context });
+  const otherRun = await runner.run(otherAgent, [user("other question")], { session, context });
+  for (const { state } of [run, otherRun]) for (const call of state.getInterruptions()) state.approve(call);
+  const resumeOtherRun = () => runner.run(otherAgent, otherRun.state, { session });
+  agent.model = createAgent([[summary, assistantMessage("reply")]], [], resumeOtherRun).model;
+  await runner.run(agent, run.state, { session });
+  expect(await session.getItems()).toEqual(expect.arrayContaining([summary, user("other question")]));
+});
+
 const otherSummary = { ...summary, encrypted_content: "other summary" };
+
+test("refuses the second of two summaries of an empty history", async () => {
+  const session = new QcommitSession(cluster.client, randomUUID());
+  const run = runTurn(session, false, () =>
+    runner.run(createAgent([[otherSummary, assistantMessage("other reply")]]), "other question", { session }),
+  );
+  await expect(run).rejects.toThrow(HistoryChangedError);
+  expect(await session.getItems()).toEqual([otherSummary, reply]);
+});
+
+test("does not attribute a compaction to a run that compacted and paused meanwhile", async () => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  const pauseOtherRun = AsyncLocalStorage.bind(async () => {
+    const agent = createAgent([[otherSummary, createCall("pay")]], approvalTools);
+    const { state } = await runner.run(agent, "other question", { session, context });
+    for (const interruption of state.getInterruptions()) state.approve(interruption);
+  });
+  await runTurn(session, false, pauseOtherRun, context);
+  expect(await session.getItems()).toContainEqual(otherSummary);
+});
 
 test("omits the summary of a run whose pending call the runner did not store", async () => {
   const { session } = await createSessions();

@@ -1,6 +1,6 @@
 // Two consecutive runs pause for an approval, resume and compact. The session must equal the Agents SDK's MemorySession.
 // --control uses a direct call with a unique ID, and the contextStrategy "merge".
-// For the runner script: get_variant("replace", "repeated", "nested")
+// For the runner script: get_variant("replace", "repeated", "rejected")
 import {
   createAgent,
   createCall,
@@ -14,19 +14,19 @@ import {
 import { importAgents, importSdk, isControl, runScenario } from "./harness.mjs";
 
 const { MemorySession, Runner, RunContext, RunState } = await importAgents();
-const variant = isControl ? "control" : getVariant("replace", "repeated", "nested");
+const variant = isControl ? "control" : getVariant("replace", "repeated", "rejected");
 
 async function runTurns(session) {
   const [runner, context] = [new Runner({ tracingDisabled: true }), variant === "repeated" ? new RunContext({}) : {}];
   for (const turn of [1, 2]) {
-    const call = (variant === "nested" ? createNestedCall : createCall)(
+    const call = (variant === "rejected" ? createNestedCall : createCall)(
       variant === "repeated" ? "call" : `call-${turn}`,
     );
     const agent = createAgent([[call], [createSummary(`summary ${turn}`), createReply(`reply ${turn}`)]]);
     const paused = await runner.run(agent, `question ${turn}`, { session, context });
     const options = { contextStrategy: variant === "replace" ? "replace" : "merge" };
     const state = await RunState.fromStringWithContext(agent, paused.state.toString(), new RunContext({}), options);
-    await runner.run(agent, decideCalls(state, "approve"), { session });
+    await runner.run(agent, decideCalls(state, variant === "rejected" ? "reject" : "approve"), { session });
   }
   return formatItems(await session.getItems()).join(", ");
 }
