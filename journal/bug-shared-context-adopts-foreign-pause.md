@@ -9,6 +9,6 @@
   for their pauses, and its input is unknown if the context has had several runs in that session. It is also unknown if the caller's
   decision has no unanswered pause.
 - **Cost:** With a shared context, the first compaction item after a rejection is [omitted with a warning](bug-resumed-run-skips-compaction.md).
-- **Not tested:** A third run of the context that compacts between the rejection and the resumption ends the tracking early.
+- **Later:** Another run's compaction [ended the tracking early](bug-third-run-ends-rejection-tracking.md).
 - **Test:** `sdk/typescript/test/openai-agents-compaction.test.ts`: "is not attributed to a later run" and "does not use the pause of a
   finished run".

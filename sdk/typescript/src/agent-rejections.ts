@@ -27,7 +27,7 @@ export class RejectionTracker {
     }
   }
 
-  /** Returns the rejected calls that neither a stored result nor a compaction has followed. */
+  /** Returns the rejected calls that neither a stored result nor a compaction by the only run has followed. */
   findUnansweredIds(): string[] {
     return getRejectedIds(this.runContext).filter((callId) => !this.#answeredIds.has(callId));
   }

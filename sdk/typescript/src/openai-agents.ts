@@ -169,7 +169,8 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       const decidedIds = getDecidedIds(runContext);
       if (outcome === "replaced") markPausesAnswered(runContext, this.#sessionId, decidedIds);
       const rejections = getRejectionTracker(runContext, this.#sessionId);
-      rejections.markAnswered(decidedIds);
+      // The compaction of one of several runs does not show that a rejected one has resumed.
+      if (rejections.runCount <= 1) rejections.markAnswered(decidedIds);
       rejections.activePauseIds.clear();
       const sources = outcome === "replaced" ? [new CompactionSource([])] : [];
       this.#registerPause(items, messages, runContext, () => sources.map(createFingerprint));

@@ -424,11 +424,23 @@ describe.each(["stored", "unstored", "summarized"])(
       expect(items).toContainEqual(user("cancel"));
       if (deletes) expect(items).not.toContainEqual(summary);
       await session.clearSession();
-      await runTurn(session, false, undefined, context);
+      await runTurn(session, false);
       expect(await session.getItems()).toEqual([summary, reply]);
     });
   },
 );
+
+test("tracks a rejection beyond the compaction of another run with its RunContext", async () => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  const agent = createAgent([[createCall("pay")], [summary, assistantMessage("reply")]], approvalTools);
+  const { state } = await runner.run(agent, "question", { session, context });
+  for (const interruption of state.getInterruptions()) state.reject(interruption);
+  await session.clearSession();
+  await runner.run(createAgent([[otherSummary, assistantMessage("other reply")]]), "other", { session, context });
+  await failTurn(session, context);
+  await runner.run(agent, state, { session });
+  expect(await session.getItems()).toEqual([reply, reply]);
+});
 
 test.each(["approve", "reject"] as const)("does not use the pause of a finished run after %s", async (decision) => {
   const [{ session }, context] = [await createSessions(), new RunContext()];
