@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 var errBucketOutdated = errors.New("the bucket may be an older copy")
@@ -74,11 +76,28 @@ func (t *flushTerm) verifyContinuity(ctx context.Context) error {
 	return err
 }
 
+// verifyFlush is verifyContinuity, and then requires the objects of edit: the endpoint can have returned from an older
+// copy after their PUTs. A merge needs no such check, because its inputs stay until its output has been read.
+func (t *flushTerm) verifyFlush(ctx context.Context, job *tree.Job, edit *formatpb.Edit) error {
+	if err := t.verifyContinuity(ctx); err != nil {
+		return err
+	}
+	m := t.partition.manager
+	isStored, err := m.retryBucketCheck(ctx, func() (bool, error) {
+		return bucket.HasFlushObjects(ctx, m.options.Store, edit, job.GetReplacements())
+	})
+	if isStored || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: it lacks objects whose PUTs have succeeded", errBucketOutdated)
+}
+
 func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID) error {
 	m := t.partition.manager
 	base := format.NewManifest(id.Generation, id.Range.First, id.Range.Last)
 	base.Depth, base.LogIndex = id.Depth, id.LogIndex
-	if isStored, err := m.findManifestSince(ctx, base); isStored || err != nil {
+	hasManifest := func() (bool, error) { return bucket.HasManifestSince(ctx, m.options.Store, base) }
+	if isStored, err := m.retryBucketCheck(ctx, hasManifest); isStored || err != nil {
 		return err
 	}
 	t.post(func() {
@@ -93,12 +112,12 @@ func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID) e
 	return fmt.Errorf("%w: it has neither %s nor a later manifest", errBucketOutdated, id.GetKey())
 }
 
-// findManifestSince retries bucket.HasManifestSince, because an error makes the caller repeat its upload or merge.
-func (m *Manager) findManifestSince(ctx context.Context, base *format.Manifest) (bool, error) {
+// retryBucketCheck repeats a failed check, because an error makes the caller repeat its upload or merge.
+func (m *Manager) retryBucketCheck(ctx context.Context, check func() (bool, error)) (bool, error) {
 	runtime := m.options.Runtime
 	deadline := runtime.Elapsed() + firstCheckTimeout
 	for {
-		isStored, err := bucket.HasManifestSince(ctx, m.options.Store, base)
+		isStored, err := check()
 		if err == nil || runtime.Elapsed() >= deadline || sched.Sleep(ctx, runtime, storeRetryDelay) != nil {
 			return isStored, err
 		}
