@@ -74,6 +74,8 @@ type leader struct {
 	joinTimes map[uint64]time.Duration
 	// waitingLearners holds, by replica ID, the learners that wait for a snapshot or for entries.
 	waitingLearners map[uint64]learnerWait
+	// failedDestinations is indexed by group ID.
+	failedDestinations map[uint64]failedDestinations
 
 	// hintEpoch distinguishes this leader's hint versions from those of any other.
 	hintEpoch, hintVersion uint64
@@ -92,7 +94,7 @@ func newLeader(environment *leaderEnvironment, state *machineState) *leader {
 		observations: newObservations(), liveness: newLiveness(now), erasure: newErasureTracker(),
 		hintEpoch: environment.runtime.Uint64() | 1, hints: map[uint64]versionedHint{},
 		leaderships: newLeaderships(), startTime: now, lastStep: now, nextBalancing: now + balancingDelay,
-		bucketState: controllerpb.BucketState_BUCKET_UNCHECKED,
+		bucketState: controllerpb.BucketState_BUCKET_UNCHECKED, failedDestinations: map[uint64]failedDestinations{},
 	}
 }
 
@@ -212,7 +214,7 @@ func (l *leader) updateHints() {
 func (l *leader) planMoves(draft *clustermap.Draft, now time.Duration) {
 	if now >= l.nextRepair && l.removeEmptyNodes(draft) {
 		l.nextRepair = now + repairInterval
-		if moves := draft.GetLayout(l.observations).PlanRepairs(); len(moves) > 0 {
+		if moves := l.getLayout(draft).PlanRepairs(); len(moves) > 0 {
 			draft.ApplyMoves(moves)
 			return
 		}
@@ -226,7 +228,7 @@ func (l *leader) planMoves(draft *clustermap.Draft, now time.Duration) {
 		draft.EditGroup(draft.Groups[index]).IsSplitRequested = true
 	}
 	if len(splits) == 0 {
-		draft.ApplyMoves(draft.GetLayout(l.observations).PlanBalancing())
+		draft.ApplyMoves(l.getLayout(draft).PlanBalancing())
 	}
 }
 

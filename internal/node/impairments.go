@@ -124,6 +124,8 @@ func (n *Node) describeProcess() *controllerpb.ProcessReport {
 	}
 	if err := n.getDiskError(); err != nil {
 		report.DiskError = strings.ToValidUTF8(err.Error(), "?")
+	} else if n.log.GetSyncAge() > timeouts.ServerRequest { // The host has long since transferred its leaderships.
+		report.DiskError = fmt.Sprintf("a write to the WAL has been unsynced for over %v", timeouts.ServerRequest)
 	}
 	return report
 }

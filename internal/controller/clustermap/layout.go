@@ -59,6 +59,11 @@ func (m *Map) GetRanges(observations Observations) []placement.Range {
 // IsSplittable reports whether a partition is wide enough to split.
 func IsSplittable(group *Group) bool { return group.LastHash-group.FirstHash >= 1<<32 }
 
+// HasImpairedDisk reports whether the sender of report has a failing disk or a full buffer.
+func HasImpairedDisk(report *controllerpb.NodeReport) bool {
+	return report.GetProcess().GetDiskError() != "" || report.GetBufferFill() >= 1
+}
+
 // GetLayout returns the layout of the targets. Its node and partition indexes are those of Nodes
 // and Groups, and the controller has weight 0.
 func (m *Map) GetLayout(observations Observations) *placement.Layout {
@@ -67,6 +72,7 @@ func (m *Map) GetLayout(observations Observations) *placement.Layout {
 		isBusy := observations.GetNodeReport(node.Id).GetUtilization() > balancer.BusyUtilization
 		nodes[index] = placement.Node{
 			Zone: node.Zone, State: getPlacementState(node, observations), IsFull: isBusy || node.SlowReason != "",
+			IsImpaired: HasImpairedDisk(observations.GetNodeReport(node.Id)),
 		}
 	}
 	weights := append(placement.ComputeWeights(m.GetRanges(observations), m.CountLiveNodes(observations)), 0)

@@ -35,8 +35,21 @@ func (l *Layout) PlanRepairs() []Move {
 // PlanReplacement moves the replica at position of the partition with index, if a live node can receive it, and
 // applies the move to the layout.
 func (l *Layout) PlanReplacement(index, position int) []Move {
+	return l.planReplacementIf(index, position, func(Assignment) bool { return true })
+}
+
+// PlanHealthyReplacement is PlanReplacement, but only to a node that is neither impaired nor a failed destination, and
+// only if the partition then covers at least minZoneCount zones.
+func (l *Layout) PlanHealthyReplacement(index, position, minZoneCount int) []Move {
+	return l.planReplacementIf(index, position, func(assignment Assignment) bool {
+		return l.getPenalty(&l.partitions[index], assignment.Replicas[position]) == 0 &&
+			l.countZones(assignment.Replicas[:]) >= minZoneCount
+	})
+}
+
+func (l *Layout) planReplacementIf(index, position int, isAcceptable func(Assignment) bool) []Move {
 	assignment, isFound := l.findReplacement(&l.partitions[index], position)
-	if !isFound {
+	if !isFound || !isAcceptable(assignment) {
 		return nil
 	}
 	move := Move{Partition: index, Assignment: assignment}
@@ -44,23 +57,36 @@ func (l *Layout) PlanReplacement(index, position int) []Move {
 	return []Move{move}
 }
 
-// findReplacement returns the cheapest of the assignments that replace the replica at position and
-// cover the most zones. It fails if all of their destinations are at MaxIncomingCount.
+// getPenalty orders the destinations of partition: healthy nodes (0), impaired nodes, and then the failed destinations,
+// oldest first, so that a repair tries every node before it repeats one.
+func (l *Layout) getPenalty(partition *Partition, node int) int {
+	if index := slices.Index(partition.failedDestinations, node); index >= 0 {
+		return 2 + index
+	}
+	if l.nodes[node].IsImpaired {
+		return 1
+	}
+	return 0
+}
+
+// findReplacement returns the cheapest of the assignments that replace the replica at position, have the lowest penalty
+// and then cover the most zones. It fails if all of their destinations are at MaxIncomingCount.
 func (l *Layout) findReplacement(partition *Partition, position int) (best Assignment, isFound bool) {
 	l.updateUsage(partition, -1)
 	defer l.updateUsage(partition, 1)
-	bestZoneCount, bestCost := 0, math.Inf(1)
+	bestPenalty, bestZoneCount, bestCost := math.MaxInt, 0, math.Inf(1)
 	for _, node := range l.liveNodes {
 		if slices.Contains(partition.Replicas[:], node) {
 			continue
 		}
 		candidate := partition.Assignment
 		candidate.Replicas[position] = node
-		zoneCount := l.countZones(candidate.Replicas[:])
-		if zoneCount > bestZoneCount {
-			bestZoneCount, bestCost, isFound = zoneCount, math.Inf(1), false
+		penalty, zoneCount := l.getPenalty(partition, node), l.countZones(candidate.Replicas[:])
+		order := cmp.Or(cmp.Compare(penalty, bestPenalty), cmp.Compare(bestZoneCount, zoneCount))
+		if order < 0 {
+			bestPenalty, bestZoneCount, bestCost, isFound = penalty, zoneCount, math.Inf(1), false
 		}
-		if zoneCount < bestZoneCount || l.usage[node].incomingCount >= MaxIncomingCount {
+		if order > 0 || l.usage[node].incomingCount >= MaxIncomingCount {
 			continue
 		}
 		if candidate.Leader == partition.Replicas[position] {
@@ -143,7 +169,7 @@ func (l *Layout) planZoneMoves() []Move {
 				redundant = position
 			}
 		}
-		moves = append(moves, l.PlanReplacement(index, redundant)...)
+		moves = append(moves, l.PlanHealthyReplacement(index, redundant, zoneCount+1)...)
 	}
 	return moves
 }
@@ -217,7 +243,7 @@ func (s *moveSearch) evaluateCopy(current Assignment, position, destination int)
 		slices.Contains(current.Replicas[:], destination) {
 		return
 	}
-	if layout.nodes[destination].IsFull {
+	if layout.nodes[destination].IsFull || layout.getPenalty(&layout.partitions[s.index], destination) > 0 {
 		return
 	}
 	candidate := current

@@ -46,6 +46,8 @@ type Node struct {
 	State NodeState
 	// IsFull reports that the node has no capacity for a replica that only improves the balance.
 	IsFull bool
+	// IsImpaired reports that the node's disk is full or failing.
+	IsImpaired bool
 }
 
 // Assignment names the nodes of a group by their index in the node list.
@@ -66,6 +68,8 @@ type Partition struct {
 	IsBusy bool
 	// IsLeaderless excludes the partition from all moves, because nothing could execute them.
 	IsLeaderless bool
+	// failedDestinations lists the nodes on which a copy has recently stalled, oldest first.
+	failedDestinations []int
 }
 
 // Move is a new assignment for the partition with index Partition.
@@ -103,14 +107,30 @@ func NewLayout(nodes []Node, partitions []Partition) *Layout {
 	layout := newEmptyLayout(nodes, partitions)
 	for index, partition := range partitions {
 		layout.addPartition(index)
-		for _, node := range partition.Incoming {
-			if nodes[node].State == Live && !partition.IsLeaderless {
-				layout.usage[node].incomingCount++
-				layout.copyCount++
-			}
-		}
+		layout.updateCopyCounts(&partition, 1)
 	}
 	return layout
+}
+
+// updateCopyCounts adds (sign 1) or subtracts (sign -1) a partition's incoming replicas.
+func (l *Layout) updateCopyCounts(partition *Partition, sign int) {
+	for _, node := range partition.Incoming {
+		if l.nodes[node].State == Live && !partition.IsLeaderless {
+			l.usage[node].incomingCount += sign
+			l.copyCount += sign
+		}
+	}
+}
+
+// IgnoreCopies excludes the incoming replicas of the partition with index from the limits on concurrent copies.
+func (l *Layout) IgnoreCopies(index int) {
+	l.updateCopyCounts(&l.partitions[index], -1)
+	l.partitions[index].Incoming = nil
+}
+
+// AddFailedDestination makes node the last choice for a replica of the partition with index.
+func (l *Layout) AddFailedDestination(index, node int) {
+	l.partitions[index].failedDestinations = append(l.partitions[index].failedDestinations, node)
 }
 
 func newEmptyLayout(nodes []Node, partitions []Partition) *Layout {

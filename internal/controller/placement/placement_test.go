@@ -262,3 +262,45 @@ func TestLeaderOfSeveralPartitionsHasTwoFollowers(t *testing.T) {
 		}
 	}
 }
+
+// newSpareLayout has one partition on nodes firstReplica, 1 and 2. Nodes 0, 3 and 4 share a zone, as do 1 and 5.
+func newSpareLayout(firstReplica int, impairedNodes, failedNodes []int) *Layout {
+	nodes := []Node{{Zone: "a", State: Leaving}, {Zone: "b"}, {Zone: "c"}, {Zone: "a"}, {Zone: "a"}, {Zone: "b"}}
+	for _, node := range impairedNodes {
+		nodes[node].IsImpaired = true
+	}
+	assignment := Assignment{Replicas: [ReplicaCount]int{firstReplica, 1, 2}, Leader: 1}
+	layout := NewLayout(nodes, []Partition{{Assignment: assignment, Weight: 1}})
+	for _, node := range failedNodes {
+		layout.AddFailedDestination(0, node)
+	}
+	return layout
+}
+
+func TestRepairUsesImpairedAndFailedDestinationsLast(t *testing.T) {
+	for _, test := range []struct {
+		impairedNodes, failedNodes []int
+		expectedNode               int
+	}{
+		{nil, []int{3}, 4},
+		{nil, []int{3, 4}, 5},
+		{[]int{3, 4}, nil, 5},
+		{[]int{5}, []int{3, 4}, 5},
+		{nil, []int{4, 3, 5}, 4},
+	} {
+		moves := newSpareLayout(0, test.impairedNodes, test.failedNodes).PlanRepairs()
+		if len(moves) != 1 || moves[0].Replicas[0] != test.expectedNode {
+			t.Errorf("%+v: the moves are %+v", test, moves)
+		}
+	}
+}
+
+func TestBalancingSkipsImpairedAndFailedDestinations(t *testing.T) {
+	if moves := newSpareLayout(5, []int{3}, []int{4}).PlanBalancing(); len(moves) != 0 {
+		t.Errorf("the moves are %+v, expected none", moves)
+	}
+	moves := newSpareLayout(5, []int{3}, nil).PlanBalancing()
+	if len(moves) != 1 || !slices.Contains(moves[0].Replicas[:], 4) {
+		t.Errorf("the moves are %+v, expected one to node 4", moves)
+	}
+}

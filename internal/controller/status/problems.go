@@ -49,7 +49,7 @@ var problemKinds = []problemKind{
 	},
 	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling",
 		"Restore the store's throughput, lower the load, add nodes, enlarge the disks or raise the buffer limit."},
-	{"disk_failing", "Nodes cannot store index files or read their disks, and lead only if no other replica can",
+	{"disk_failing", "Nodes cannot store index files, or read or sync their disks, and lead only if no other can",
 		"Free space and inodes, or replace the disk."},
 	{"store_unreadable", "Nodes cannot read the object store, so reads of uncached messages fail",
 		"Check the store's availability, the credentials and the bucket policy."},
