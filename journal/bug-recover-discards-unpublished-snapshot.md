@@ -6,5 +6,5 @@
 - **Fix.** Before a node confirms the suspension of writes, it publishes each such manifest that is newer than the bucket's and whose objects exist.
   A store error or a timeout ends the command before any log is set aside.
 - **Test.** `TestRecoverFromBucketPublishesSurvivorsSnapshot`.
-- **Cost.** If the check and the PUT take over 3 s, the command fails and must be repeated. The publication continues meanwhile.
+- **Cost.** The command [waits for the check and the PUT](bug-recover-times-out-on-pending-manifests.md).
 - **Rejected.** Only keeping the log: it has no entries, and the new cluster collects the flush's objects.

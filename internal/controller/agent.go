@@ -152,6 +152,7 @@ type Agent struct {
 	lastStep time.Duration
 
 	locationProbe locationProbe
+	publication   manifestPublication
 }
 
 // NewAgent returns an agent that serves the map on disk until Run receives a newer one.

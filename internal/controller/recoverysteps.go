@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -106,18 +108,55 @@ func (a *Agent) confirmSuspension(ctx context.Context, tasks *sched.Group, reque
 		return
 	}
 	response = response.CloneVT() // The report shares memory with the agent's task.
+	a.startPublication(ctx, tasks, manifests)
+	result, hasAllManifests := a.publication.result, a.publication.containsAll(manifests)
+	tasks.Go(func() error {
+		publicationErr, waitErr := result.Wait(ctx, bootstrap.PublicationWaitTimeout)
+		if publicationErr != nil {
+			response = channel.NewErrorResponse(codes.Unavailable, "publish the manifest of a snapshot: %v", publicationErr)
+		} else if waitErr != nil || !hasAllManifests {
+			response = channel.NewErrorResponse(bootstrap.PublicationPendingCode,
+				"the manifests of %d snapshots are still being published", len(manifests))
+		}
+		a.endpoint.Respond(request, response)
+		return nil
+	})
+}
+
+// manifestPublication is a call of PublishPendingManifests, which the steps of one suspension share.
+type manifestPublication struct {
+	manifests []*format.Manifest
+	// result has the error of the call as its value, which a timeout of Wait cannot be confused with.
+	result          *sched.Future[error]
+	lastRequestTime time.Duration
+}
+
+func (p *manifestPublication) containsAll(manifests []*format.Manifest) bool {
+	return !slices.ContainsFunc(manifests, func(m *format.Manifest) bool { return !slices.Contains(p.manifests, m) })
+}
+
+// startPublication does nothing while a publication runs, or if this suspension has already published manifests.
+// A later suspension repeats it, because the bucket may have changed.
+func (a *Agent) startPublication(ctx context.Context, tasks *sched.Group, manifests []*format.Manifest) {
+	p, runtime := &a.publication, a.options.Runtime
+	isSameSuspension := runtime.Elapsed()-p.lastRequestTime < suspensionTimeout
+	p.lastRequestTime = runtime.Elapsed()
+	if p.result != nil {
+		publicationErr, waitErr := p.result.Wait(ctx, 0)
+		if waitErr != nil || publicationErr == nil && isSameSuspension && p.containsAll(manifests) {
+			return
+		}
+	}
+	host, synced, result := a.options.Host, sched.NewFuture[struct{}](runtime), sched.NewFuture[error](runtime)
+	p.manifests, p.result = manifests, result
 	// A blocked leader's snapshot is committed only once this node has synced it.
-	host, synced := a.options.Host, sched.NewFuture[struct{}](a.options.Runtime)
 	host.Post(func() { host.AfterSync(func() { synced.Set(struct{}{}, nil) }) })
 	tasks.Go(func() error {
 		_, err := synced.Wait(ctx, suspensionTimeout)
 		if err == nil {
 			err = a.options.Partitions.PublishPendingManifests(ctx, manifests)
 		}
-		if err != nil {
-			response = channel.NewErrorResponse(codes.Unavailable, "publish the manifest of a snapshot: %v", err)
-		}
-		a.endpoint.Respond(request, response)
+		result.Set(err, nil)
 		return nil
 	})
 }

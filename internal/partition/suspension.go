@@ -10,6 +10,9 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
+// maxPublicationCount bounds the concurrency of PublishPendingManifests.
+const maxPublicationCount = 8
+
 // SuspendWrites refuses the node's writes for duration, and flushes the partitions that it leads.
 func (m *Manager) SuspendWrites(duration time.Duration) {
 	m.suspendedUntil = m.host.Now() + duration
@@ -47,12 +50,9 @@ func (m *Manager) ListPendingManifests() (manifests []*format.Manifest) {
 // PublishPendingManifests takes the result of ListPendingManifests, and runs in any task. It needs no leader, because
 // an installed snapshot is committed.
 func (m *Manager) PublishPendingManifests(ctx context.Context, manifests []*format.Manifest) error {
-	for _, manifest := range manifests {
-		if err := bucket.PublishPendingManifest(ctx, m.options.Runtime, m.options.Store, manifest); err != nil {
-			return err
-		}
-	}
-	return nil
+	return sched.RunConcurrently(m.options.Runtime, maxPublicationCount, len(manifests), func(index int) error {
+		return bucket.PublishPendingManifest(ctx, m.options.Runtime, m.options.Store, manifests[index])
+	})
 }
 
 // publishWithoutLeader publishes the manifest of a blocked leader's snapshot while no leader can. It may be the only

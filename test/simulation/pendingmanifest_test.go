@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func useSmallDisksAndOneSession(s *settings) {
@@ -12,12 +15,28 @@ func useSmallDisksAndOneSession(s *settings) {
 }
 
 func TestRecoverFromBucketPublishesSurvivorsSnapshot(t *testing.T) {
+	checkSurvivorsSnapshot(t, 0)
+}
+
+// One listing takes longer than the timeout of a step.
+func TestRecoverFromBucketWaitsForSlowPublication(t *testing.T) {
+	checkSurvivorsSnapshot(t, 3500*time.Millisecond)
+}
+
+func checkSurvivorsSnapshot(t *testing.T, listingLatency time.Duration) {
 	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
 		_, restartB := s.blockLeader()
 		committedVersion := s.requireFirstSessionStat().Version
 		s.installUnpublishedSnapshot()
 		restartA := s.a.holdDown(true)
-		s.isRecovering, s.store.intercept = true, nil
+		s.isRecovering = true
+		survivor := s.c.node
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if listingLatency == 0 || s.c.node != survivor || call != (storeCall{s.c.address, "list", format.ManifestPrefix}) {
+				return storeOutcome{}
+			}
+			return storeOutcome{effectDelay: listingLatency / 2, responseDelay: listingLatency}
+		}
 		s.c.disk.SetCapacity(0)
 		s.a.replaceDisk(s.newDisk())
 		s.b.replaceDisk(s.newDisk())

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
@@ -25,6 +28,10 @@ const (
 	finalFlushTimeout = 2 * time.Minute
 	// AbandonmentDelay lets a node send its response, and its followers release their flushed entries.
 	AbandonmentDelay = time.Second
+	// A node that is still publishing manifests after PublicationWaitTimeout answers SUSPEND_WRITES with
+	// PublicationPendingCode.
+	PublicationWaitTimeout = lossProbeTimeout / 2
+	PublicationPendingCode = codes.Aborted
 )
 
 // abandonment ends a cluster so that a restore can continue from its bucket on the same nodes.
@@ -156,7 +163,7 @@ func (b *abandonment) flushPartitions(ctx context.Context) error {
 	deadline := runtime.Elapsed() + finalFlushTimeout
 	// Writes that were proposed before the suspension appear in the second round.
 	for emptyRoundCount := 0; emptyRoundCount < 2; {
-		reports, err := b.runStep(ctx, b.members, controllerpb.AbandonmentStep_SUSPEND_WRITES)
+		reports, err := b.suspendWrites(ctx, deadline)
 		if err != nil {
 			return err
 		}
@@ -220,6 +227,19 @@ func inspectElection(group *clustermap.Group, observed clustermap.Observations) 
 		return replica != nil
 	})
 	return cause, mayElect
+}
+
+// suspendWrites repeats the step until deadline while a node is publishing manifests. Each repetition renews the
+// suspension of all members.
+func (b *abandonment) suspendWrites(
+	ctx context.Context, deadline time.Duration,
+) (map[uint64]*controllerpb.NodeReport, error) {
+	for {
+		reports, err := b.runStep(ctx, b.members, controllerpb.AbandonmentStep_SUSPEND_WRITES)
+		if grpcstatus.Code(err) != PublicationPendingCode || b.Runtime.Elapsed() > deadline {
+			return reports, err
+		}
+	}
 }
 
 // runStep returns the reports with which nodes answer step.

@@ -24,7 +24,7 @@ func (b *abandonment) republishManifests(ctx context.Context) error {
 				leader.FirstHash, finalFlushTimeout)
 		}
 		// The flush that this step requests compares the log with the bucket.
-		if _, err := b.runStep(ctx, b.members, controllerpb.AbandonmentStep_SUSPEND_WRITES); err != nil {
+		if _, err := b.suspendWrites(ctx, deadline); err != nil {
 			return err
 		}
 		if err := sched.Sleep(ctx, b.Runtime, stepInterval); err != nil {
