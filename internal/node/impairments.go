@@ -37,6 +37,7 @@ func (n *Node) monitorImpairments() error {
 	var previous replication.Impairments
 	var logFullUntil time.Duration
 	for sched.Sleep(n.ctx, n.config.Runtime, impairmentCheckInterval) == nil {
+		n.checkReadLatency()
 		current := n.measureImpairments()
 		if n.partitions.TakeFullLogFlag() {
 			logFullUntil = n.config.Runtime.Elapsed() + fullLogHoldTime
@@ -71,10 +72,13 @@ func (n *Node) measureImpairments() (impairments replication.Impairments) {
 	return impairments
 }
 
-// getDiskError returns nil unless a read hangs, or the disk cannot store or read an index file.
+// getDiskError returns nil unless reads hang or are slow, or the disk cannot store or read an index file.
 func (n *Node) getDiskError() error {
 	if n.reads.GetOldestReadAge() > timeouts.PageLoad {
 		return fmt.Errorf("a disk read has been pending for over %v", timeouts.PageLoad)
+	}
+	if n.slowReads.isSlow.Load() {
+		return fmt.Errorf("disk reads take over %v", slowReadDuration)
 	}
 	return n.trees.GetDiskError()
 }

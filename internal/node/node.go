@@ -62,6 +62,7 @@ type Node struct {
 	readiness  readiness
 	erasure    diskErasure
 	reads      *disk.ReadMonitor
+	slowReads  slowReadDetector
 	storeProbe storeProbe
 	// failure is the first fatal error, and result is the return value of Wait.
 	failure, result *sched.Future[struct{}]

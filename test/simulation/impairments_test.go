@@ -208,3 +208,26 @@ func TestStoppingLeaderDoesNotBlameTheStore(t *testing.T) {
 		s.store.intercept = nil
 	})
 }
+
+// No read reaches timeouts.PageLoad.
+func TestLeaderWithSlowDiskReadsHandsOverUntilTheyAreFast(t *testing.T) {
+	runScenario(t, useSmallPageCache, func(s *scenario) {
+		s.flushFirstSessionOutOfMemory()
+		s.a.readLatency = 1200 * time.Millisecond
+		s.waitUntil("the handover", func() error {
+			if s.commitToLongSessions(); s.getFirstReplica(s.a).IsLeading() {
+				s.flushFirstSessionOutOfMemory()
+				return errors.New("the node with slow reads leads")
+			}
+			return nil
+		})
+		for range 90 {
+			if s.sleep(time.Second); s.getFirstReplica(s.a).IsLeading() {
+				s.fail("the leadership has returned to the node with slow reads")
+			}
+		}
+		s.waitForProblemCode("disk_failing")
+		s.a.readLatency = 0
+		s.waitUntil("a healthy status", s.checkStatus)
+	})
+}

@@ -11,9 +11,11 @@ type ReadMonitor struct {
 	FS
 	getElapsed func() time.Duration
 
-	mutex sync.Mutex // guards startTimes
+	mutex sync.Mutex // guards the fields below
 	// startTimes holds a time.Duration for each pending read, oldest first.
 	startTimes list.List
+	// maxDuration is that of the reads that have completed since the last TakeMaxReadDuration.
+	maxDuration time.Duration
 }
 
 type monitoredFile struct {
@@ -45,6 +47,15 @@ func (m *ReadMonitor) GetOldestReadAge() time.Duration {
 	return 0
 }
 
+// TakeMaxReadDuration covers the pending reads, and those that have completed since the last call.
+func (m *ReadMonitor) TakeMaxReadDuration() time.Duration {
+	duration := m.GetOldestReadAge()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	duration, m.maxDuration = max(duration, m.maxDuration), 0
+	return duration
+}
+
 func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	m := f.monitor
 	m.mutex.Lock()
@@ -52,7 +63,7 @@ func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	m.mutex.Unlock()
 	count, err := f.File.ReadAt(buffer, offset)
 	m.mutex.Lock()
-	m.startTimes.Remove(element)
+	m.maxDuration = max(m.maxDuration, m.getElapsed()-m.startTimes.Remove(element).(time.Duration))
 	m.mutex.Unlock()
 	return count, err
 }

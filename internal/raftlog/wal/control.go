@@ -82,6 +82,17 @@ func openControlFile(filesystem disk.FS) (*controlFile, error) {
 	return control, nil
 }
 
+// ProbeReads reads one block of the log in filesystem from the device, not from the page cache.
+func ProbeReads(filesystem disk.FS) error {
+	file, err := filesystem.Open(controlPath, disk.Direct)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(disk.NewAlignedBuffer(disk.BlockSize), 0)
+	return err
+}
+
 func (c *controlFile) loadState() error {
 	if err := c.file.Sync(); err != nil {
 		return err
