@@ -113,7 +113,8 @@ func (a *Agent) confirmSuspension(ctx context.Context, tasks *sched.Group, reque
 	tasks.Go(func() error {
 		publicationErr, waitErr := result.Wait(ctx, bootstrap.PublicationWaitTimeout)
 		if publicationErr != nil {
-			response = channel.NewErrorResponse(codes.Unavailable, "publish the manifest of a snapshot: %v", publicationErr)
+			response = channel.NewErrorResponse(codes.Unavailable,
+				"publish the manifest of a snapshot: %v", publicationErr)
 		} else if waitErr != nil || !hasAllManifests {
 			response = channel.NewErrorResponse(bootstrap.PublicationPendingCode,
 				"the manifests of %d snapshots are still being published", len(manifests))

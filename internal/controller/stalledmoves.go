@@ -39,7 +39,9 @@ func (l *leader) getStalledMoveTimeout() time.Duration {
 // node timeout, although its node and its leader report. The link between those two has probably failed.
 // A learner whose disk has been impaired for that time may still complete its copy, so only a healthy node replaces it.
 func (l *leader) redirectStalledMoves(draft *clustermap.Draft, now time.Duration) {
-	maps.DeleteFunc(l.failedDestinations, func(_ uint64, failed failedDestinations) bool { return now > failed.expiresAt })
+	maps.DeleteFunc(l.failedDestinations, func(_ uint64, failed failedDestinations) bool {
+		return now > failed.expiresAt
+	})
 	l.trackLearners(draft, now)
 	timeout := l.getStalledMoveTimeout()
 	var layout *placement.Layout

@@ -32,7 +32,8 @@ func checkSurvivorsSnapshot(t *testing.T, listingLatency time.Duration) {
 		s.isRecovering = true
 		survivor := s.c.node
 		s.store.intercept = func(call storeCall) storeOutcome {
-			if listingLatency == 0 || s.c.node != survivor || call != (storeCall{s.c.address, "list", format.ManifestPrefix}) {
+			if listingLatency == 0 || s.c.node != survivor ||
+				call != (storeCall{s.c.address, "list", format.ManifestPrefix}) {
 				return storeOutcome{}
 			}
 			return storeOutcome{effectDelay: listingLatency / 2, responseDelay: listingLatency}

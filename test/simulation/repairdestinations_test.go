@@ -20,7 +20,8 @@ func runRepairScenario(t *testing.T, faultCount int, injectFault func(*groupScen
 		var destinations []*machine
 		var restores []func()
 		g.filter = func(_, to *machine, message *rpb.RaftMessage) bool {
-			if message.LearnerMembershipIndex != 0 && len(destinations) < faultCount && !slices.Contains(destinations, to) {
+			if message.LearnerMembershipIndex != 0 && len(destinations) < faultCount &&
+				!slices.Contains(destinations, to) {
 				destinations, restores = append(destinations, to), append(restores, injectFault(g, to))
 			}
 			return true
@@ -28,11 +29,12 @@ func runRepairScenario(t *testing.T, faultCount int, injectFault func(*groupScen
 		isFollower := func(m *machine) bool { return m != s.a && m.getReplica(0) != nil }
 		defer s.machines[slices.IndexFunc(s.machines, isFollower)].holdDown(false)()
 		g.waitForState("a learner", func() bool { return len(destinations) > 0 })
+		isStopped := func(member *rpb.Member) bool { return s.findMachine(member.Address).node == nil }
 		s.waitUntil("the repair of partition 0", func() error {
 			s.commitToAllSessions()
 			s.sleep(time.Second)
 			if members := s.inspectGroups()[0].membership.Members; len(members) != replicaCount ||
-				slices.ContainsFunc(members, func(member *rpb.Member) bool { return s.findMachine(member.Address).node == nil }) {
+				slices.ContainsFunc(members, isStopped) {
 				return fmt.Errorf("the members are %v", members)
 			}
 			return nil
