@@ -45,8 +45,8 @@ func (c *IndexCheck) AdoptFlushes(
 	return adopted, slices.DeleteFunc(unpublished, UnpublishedChanges.isEmpty), nil
 }
 
-// advanceManifest is adoptPartitionFlushes, but continues from the copy of a lost successor of manifest if only that
-// accounts for all changes. The flush of a blocked leader has no trailer.
+// advanceManifest is adoptPartitionFlushes, but continues from the copy of a lost successor of manifest if that
+// accounts for more changes. The flush of a blocked leader has no trailer.
 func (c *IndexCheck) advanceManifest(
 	ctx context.Context, manifest *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, UnpublishedChanges, error) {
@@ -54,15 +54,20 @@ func (c *IndexCheck) advanceManifest(
 	if err != nil || unpublished.isEmpty() {
 		return adopted, unpublished, err
 	}
-	rebuilt, err := c.rebuildFromCopy(ctx, manifest, selectOverlappingIDs(storedIDs, format.GetRange(manifest)))
-	if err != nil || rebuilt == manifest || rebuilt.Generation != manifest.Generation {
+	hashRange := format.GetRange(manifest)
+	copied, err := c.readUsableCopy(ctx, hashRange, selectOverlappingIDs(storedIDs, hashRange))
+	if copied == nil || copied.Generation != manifest.Generation {
+		return adopted, unpublished, err
+	}
+	rebuilt, remaining, err := c.adoptPartitionFlushes(ctx, copied, storedIDs)
+	if err != nil || !remaining.isEmpty() && rebuilt.LastVersion <= adopted.LastVersion {
 		return adopted, unpublished, err
 	}
 	missing, err := checkReferences(ctx, c.runtime, c.store, rebuilt, ignoreQuarantined)
 	if err != nil || len(missing.Examples) > 0 {
 		return adopted, unpublished, err
 	}
-	return rebuilt, UnpublishedChanges{}, nil
+	return rebuilt, remaining, nil
 }
 
 // rebuildManifest returns empty unless the copy or the newest readable manifest of its range is usable.

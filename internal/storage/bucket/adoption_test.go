@@ -109,3 +109,26 @@ func TestRestoreUsesCopyForFlushWithoutTrailer(t *testing.T) {
 		c.CheckBucket()
 	})
 }
+
+func TestRestoreUsesCopyBesideLaterUnpublishedFlush(t *testing.T) {
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		c.AdjustInput = func(input *tree.FlushInput) { input.IsUncommitted = true }
+		flushWithDamagedManifests(c, treetest.Deletion)
+		copied := c.Partitions[0].GetManifest()
+		c.AdjustInput = func(*tree.FlushInput) {}
+		c.Append("later", c.NewMessages(1, 20)...)
+		c.Flush()
+		c.DamageObject(c.FindObjectOf("later"), treetest.Deletion)
+		c.DamageObject(format.GetManifestID(c.Partitions[0].GetManifest()).GetKey(), treetest.Deletion)
+		c.Check(bucket.WriteManifestCopy(context.Background(), c.Store, copied))
+		check := bucket.NewIndexCheck(c.Runtime, c.Store)
+		manifests, err := check.LoadManifests(context.Background())
+		c.Check(err)
+		manifests, unpublished, err := check.AdoptFlushes(context.Background(), manifests)
+		c.Check(err)
+		if manifests[0].LastVersion != copied.LastVersion || len(unpublished) != 1 {
+			t.Fatalf("the manifest has version %d and lacks %v; expected version %d and unpublished changes",
+				manifests[0].LastVersion, unpublished, copied.LastVersion)
+		}
+	})
+}

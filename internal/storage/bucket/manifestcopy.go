@@ -126,17 +126,27 @@ func selectOverlappingIDs(storedIDs []format.ManifestID, hashRange format.HashRa
 	return ids
 }
 
-// rebuildFromCopy returns empty unless its range has a copy that is as new as ids, whose index files are intact, and
-// that accounts for all other index files.
+// readUsableCopy returns nil unless hashRange has a copy that is as new as ids, and whose index files are intact.
+func (c *IndexCheck) readUsableCopy(
+	ctx context.Context, hashRange format.HashRange, ids []format.ManifestID,
+) (*format.Manifest, error) {
+	copied, err := readManifestCopy(ctx, c.store, getManifestCopyKey(hashRange.First))
+	if copied == nil || format.GetRange(copied) != hashRange ||
+		len(ids) > 0 && format.GetManifestID(copied).Compare(ids[0]) < 0 {
+		return nil, err
+	}
+	if isIntact, err := c.areFilesIntact(ctx, copied); !isIntact {
+		return nil, err
+	}
+	return copied, nil
+}
+
+// rebuildFromCopy returns empty unless its range has a usable copy that accounts for all other index files.
 func (c *IndexCheck) rebuildFromCopy(
 	ctx context.Context, empty *format.Manifest, ids []format.ManifestID,
 ) (*format.Manifest, error) {
-	copied, err := readManifestCopy(ctx, c.store, getManifestCopyKey(empty.FirstHash))
-	if copied == nil || format.GetRange(copied) != format.GetRange(empty) ||
-		len(ids) > 0 && format.GetManifestID(copied).Compare(ids[0]) < 0 {
-		return empty, err
-	}
-	if isIntact, err := c.areFilesIntact(ctx, copied); !isIntact {
+	copied, err := c.readUsableCopy(ctx, format.GetRange(empty), ids)
+	if copied == nil {
 		return empty, err
 	}
 	rebuilt, unpublished, err := c.adoptPartitionFlushes(ctx, copied, ids)
