@@ -10,4 +10,4 @@
 - **Result:** Both pass without a change of admission. After an outage, full buffers refuse every commit with `buffer_full` until the first upload
   ends, which takes 1 to 6 s with the slow store. No space is released before that, so the earlier test, which required an even rate then, was wrong.
 - **Left:** The simulation has no TCP and no S3 client. It therefore shows neither the single late uploads of real processes nor the timeouts
-  that [docs/overload.md](../docs/overload.md#limits) lists, and neither was measured again.
+  that [docs/overload.md](../docs/overload.md#limits) lists. The uploads were not measured again; [the timeouts were](bug-overload-ends-in-timeouts.md).

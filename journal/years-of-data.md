@@ -59,7 +59,7 @@ What failed:
 - Each job waited for the next flush's manifest, and 30 tiny runs do not fit into a deadline of 10 s even without that wait
   (5 of 150 seeds). With too little time per run, an erasure now merges everything, as before.
 - A listing batch of 8 keys made one search take 9 s in the simulation, longer than the status allows after a split
-  (1 of 300 seeds). The simulation now uses 64; production uses a million.
+  (1 of 300 seeds). The simulation used 64 for a while, and uses 8 again, with which 600 seeds pass. Production uses a million.
 
 ## Splits during an erasure
 

@@ -28,7 +28,7 @@ type storedContent struct {
 // selectLayout gives two of three seeds the structure of a large partition. It draws no random number.
 func selectLayout(seed uint64) tree.Layout {
 	small := tree.Layout{
-		ObjectSize: 16 << 10, ExtentSize: 256, SegmentSize: 1 << 10, ListingBatchSize: 64, LargeFileSize: 1 << 10,
+		ObjectSize: 16 << 10, ExtentSize: 256, SegmentSize: 1 << 10, ListingBatchSize: 8, LargeFileSize: 1 << 10,
 	}
 	withFullRuns := small
 	withFullRuns.FullRunWeight = 8 << 10
