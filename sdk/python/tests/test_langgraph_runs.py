@@ -124,7 +124,8 @@ def test_hides_an_ancestor_whose_delta_channel_was_pruned(saver, session_id, con
         configs.append(saver.put(configs[-1], empty_checkpoint() | fields, metadata, versions))
         saver.put_writes(configs[-1], [("texts", step), *([("files", step)] if step == 2 else [])], "task")
     saver.prune([session_id])
-    assert [entry.config for entry in saver.list(config)] == configs[-1:]
+    root_config = {"configurable": config["configurable"] | {"checkpoint_ns": ""}}
+    assert [entry.config for entry in saver.list(root_config)] == configs[-1:]
     histories = saver.get_delta_channel_history(config=config, channels=["files"])
     assert histories == {"files": {"writes": [("task", "files", 2)]}}
     for pruned_config in configs[1:-1]:

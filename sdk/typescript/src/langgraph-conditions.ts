@@ -2,7 +2,7 @@
 import type { Checkpoint, CheckpointMetadata } from "@langchain/langgraph-checkpoint";
 import { findTruncatedChannel, getDeltaChannels, getWrittenChannels } from "./langgraph-deltas.js";
 import type { Dependency } from "./langgraph-guard.js";
-import type { ThreadLog } from "./langgraph-log.js";
+import type { CheckpointOrder, ThreadLog } from "./langgraph-log.js";
 import { getEnclosingIds, type ThreadReader } from "./langgraph-reader.js";
 import type { GraphRun } from "./langgraph-run.js";
 
@@ -22,6 +22,18 @@ export interface NewCheckpoint {
  */
 function canPrecedeParent({ belongsToRun, inheritedVersions, metadata }: NewCheckpoint): boolean {
   return !belongsToRun && inheritedVersions.length === 0 && (metadata.source !== "update" || metadata.step > 0);
+}
+
+/**
+ * In a newest-first copy, the last checkpoint of an abandoned branch has no stored child that orders it, so it names a
+ * successor. Only its ID distinguishes it from a newer checkpoint whose parent the original thread has pruned.
+ */
+export function createCopyOrder(log: ThreadLog, child: NewCheckpoint): CheckpointOrder {
+  const [{ namespace, parentId }, checkpointId] = [child, child.checkpoint.id];
+  const precedesParent = parentId !== undefined && !log.isKnown({ namespace, checkpointId: parentId });
+  if (!canPrecedeParent(child) || !precedesParent || log.isReferenced({ namespace, checkpointId })) return {};
+  if (checkpointId > (log.latestCheckpoints.get(namespace)?.checkpointId ?? "")) return {};
+  return { successorId: log.findCheckpoints(namespace, undefined).at(-1)?.checkpointId };
 }
 
 export function hasInheritedValues(log: ThreadLog, { namespace, inheritedVersions }: NewCheckpoint): boolean {
@@ -53,6 +65,22 @@ export async function findMissingHistory(
   child: NewCheckpoint,
   run: GraphRun | undefined,
 ): Promise<string | undefined> {
+  const reason = await describeMissingHistory(reader, child, run);
+  return reason !== undefined && canPrecedeParent(child) && hasUnknownAncestor(reader.log, child) ? undefined : reason;
+}
+
+/** Reports whether the ancestors of `child` end at one that is neither stored nor pruned, as in an unfinished copy. */
+function hasUnknownAncestor(log: ThreadLog, { namespace, parentId }: NewCheckpoint): boolean {
+  const parent = log.getCheckpoint(namespace, parentId ?? "");
+  const checkpointId = parent ? (log.getAncestors(parent).at(-1) ?? parent).parentId : parentId;
+  return checkpointId !== undefined && !log.isKnown({ namespace, checkpointId });
+}
+
+async function describeMissingHistory(
+  reader: ThreadReader,
+  child: NewCheckpoint,
+  run: GraphRun | undefined,
+): Promise<string | undefined> {
   const { log } = reader;
   const { namespace, parentId, checkpoint, metadata } = child;
   const deltaChannels = getDeltaChannels(metadata);
@@ -61,7 +89,6 @@ export async function findMissingHistory(
   }
   if (parentId === undefined) return undefined;
   const parentKey = { namespace, checkpointId: parentId };
-  if (canPrecedeParent(child) && !log.isKnown(parentKey)) return undefined;
   const rebuiltChannels = getWrittenChannels(checkpoint, metadata).filter(
     (name) => deltaChannels.includes(name) && !log.getValue(namespace, name, checkpoint.channel_versions[name] ?? ""),
   );

@@ -8,9 +8,6 @@ interface LogReader {
   loadValue<Value>(value: StoredValue): Promise<Value>;
 }
 
-/** A prune replaces all records, so an entry is never stale. */
-const truncatedChannels = new WeakMap<CheckpointRecord, string[]>();
-
 /** Returns the channels that LangGraph rebuilds from the ancestors of a checkpoint. */
 export function getDeltaChannels(metadata: CheckpointMetadata): string[] {
   return Object.keys(metadata.counters_since_delta_snapshot ?? {});
@@ -37,6 +34,7 @@ export async function findTruncatedChannel(
   channels: string[],
 ): Promise<string | undefined> {
   if (channels.length === 0) return undefined;
+  const { truncatedChannels } = reader.log;
   let truncated: string[] | undefined;
   // The iteration visits the added elements, and ends at a cycle.
   const chain = new Set([record]);

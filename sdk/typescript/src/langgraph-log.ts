@@ -92,6 +92,8 @@ export class ThreadLog implements SessionState {
   owner: ThreadOwner | undefined;
   /** The checkpoint with the greatest sequence number, by namespace. */
   readonly latestCheckpoints = new Map<string, CheckpointRecord>();
+  /** The cache of `findTruncatedChannel`. It is replaced when a missing parent is stored. */
+  truncatedChannels = new WeakMap<CheckpointRecord, string[]>();
   readonly #checkpoints = new Map<string, CheckpointRecord>();
   readonly #writes = new Map<string, WritesRecord[]>();
   readonly #values = new Map<string, ChannelValue>();
@@ -236,6 +238,11 @@ export class ThreadLog implements SessionState {
     const { namespace, checkpointId, parentId } = record;
     const key = createKey(namespace, checkpointId);
     this.#lastSequenceNumber++;
+    if (this.#sequenceNumbers.has(key) && !this.#checkpoints.has(key)) {
+      // The parent also precedes the branches that were stored since its first child.
+      this.#sequenceNumbers.set(key, -this.#lastSequenceNumber);
+      this.truncatedChannels = new WeakMap();
+    }
     const sequenceNumber = this.#sequenceNumbers.get(key) ?? this.#createSequenceNumber(record);
     this.nextGeneration = Math.max(this.nextGeneration, (record.generation ?? 0) + 1);
     this.#sequenceNumbers.set(key, sequenceNumber);

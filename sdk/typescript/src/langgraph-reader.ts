@@ -60,7 +60,12 @@ export class ThreadReader {
     return undefined;
   }
 
-  /** Yields the complete checkpoints, newest first. An undefined argument matches every checkpoint. */
+  /**
+   * Yields the complete checkpoints, newest first. An undefined argument matches every checkpoint.
+   *
+   * Without a `namespace`, it includes the truncated ancestors, which a copy of the thread needs. LangGraph passes a
+   * namespace whenever it loads the state of the listed checkpoints.
+   */
   async *listCheckpoints(
     namespace?: string,
     checkpointId?: string,
@@ -71,7 +76,7 @@ export class ThreadReader {
     for (const record of this.log.findCheckpoints(namespace, checkpointId)) {
       if (isBefore && !(await isBefore(record))) continue;
       const isComplete = await this.#checkCompleteness(record, damagedChannels);
-      if (isComplete && !(await this.#isTruncatedAncestor(record))) yield record;
+      if (isComplete && (namespace === undefined || !(await this.#isTruncatedAncestor(record)))) yield record;
     }
   }
 

@@ -25,7 +25,7 @@ import {
   validateWrites,
 } from "./langgraph-arguments.js";
 import { type ChunkEncoder, formatVersion, type SerializedValue } from "./langgraph-chunks.js";
-import { findMissingHistory, getDependencies, hasInheritedValues } from "./langgraph-conditions.js";
+import { createCopyOrder, findMissingHistory, getDependencies, hasInheritedValues } from "./langgraph-conditions.js";
 import type { ThreadLog, ThreadRecord } from "./langgraph-log.js";
 import { RunOrder } from "./langgraph-order.js";
 import { ignoreForeignThread } from "./langgraph-owner.js";
@@ -171,6 +171,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
         checkpointId,
         parentId,
         ...order.createFields(log, key, parentId, config.signal?.aborted ?? false),
+        ...createCopyOrder(log, child),
         checkpoint: encoder.encodeValue(serializedCheckpoint),
         metadata: encoder.encodeValue(serializedMetadata),
         values: values.map((entry) => ({ ...entry, value: encoder.encodeValue(entry.value) })),

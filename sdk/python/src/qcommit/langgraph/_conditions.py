@@ -6,6 +6,7 @@ from typing import Any
 
 from langgraph.checkpoint.base import ChannelVersions
 
+from ._chunks import Record
 from ._guard import Dependency
 from ._log import ThreadLog
 from ._reader import ThreadReader, get_delta_channels, get_enclosing_ids, get_written_channels
@@ -42,16 +43,37 @@ class NewCheckpoint:
         is_required = bool(self.inherited_channels or updates_state or get_delta_channels(self.metadata))
         return [*dependencies, Dependency(self.namespace, self.parent_id, is_required)]
 
+    def create_copy_order(self, log: ThreadLog) -> Record:
+        """Name a successor for the last checkpoint of an abandoned branch in a newest-first copy, which has no child.
+
+        Only its ID distinguishes it from a newer checkpoint whose parent the original thread has pruned.
+        """
+        precedes_parent = self.parent_id is not None and not log.is_known(self.namespace, self.parent_id)
+        if not (self._can_precede_parent() and precedes_parent):
+            return {}
+        latest_id = log.latest_checkpoints.get(self.namespace, {}).get("checkpointId", "")
+        if self.checkpoint_id >= latest_id or log.is_referenced(self.namespace, self.checkpoint_id):
+            return {}
+        return {"successorId": log.find_checkpoints(self.namespace, None)[-1]["checkpointId"]}
+
     def find_missing_history(self, reader: ThreadReader, run: GraphRun | None) -> str | None:
         """Describe what the thread lacks for the checkpoint to be read as it was written, if anything."""
+        reason = self._describe_missing_history(reader, run)
+        return None if reason and self._can_precede_parent() and self._has_unknown_ancestor(reader.log) else reason
+
+    def _has_unknown_ancestor(self, log: ThreadLog) -> bool:
+        """Report whether the ancestors end at one that is neither stored nor pruned, as in an unfinished copy."""
+        parent = log.get_checkpoint(self.namespace, self.parent_id or "")
+        missing_id = [parent, *log.get_ancestors(parent)][-1].get("parentId") if parent else self.parent_id
+        return missing_id is not None and not log.is_known(self.namespace, missing_id)
+
+    def _describe_missing_history(self, reader: ThreadReader, run: GraphRun | None) -> str | None:
         log, parent_id = reader.log, self.parent_id
         if run and run.has_lost_writes(log, (self.namespace, self.checkpoint_id)):
             return f"pending writes of checkpoint {self.checkpoint_id} were removed during the run"
         if parent_id is None:
             return None
         parent_key = self.namespace, parent_id
-        if self._can_precede_parent() and not log.is_known(*parent_key):
-            return None
         channels = get_written_channels(self.versions, self.metadata).intersection(get_delta_channels(self.metadata))
         if rebuilt_channels := [channel for channel in channels if not self._has_value(log, channel)]:
             parent = log.get_checkpoint(*parent_key)

@@ -37,7 +37,7 @@ class ThreadLog:
         self.next_generation = 1
         # The checkpoint with the greatest sequence number, by namespace.
         self.latest_checkpoints: dict[str, Record] = {}
-        # The cache of `ThreadReader.find_truncated_channels`. A prune replaces the log, so an entry is never stale.
+        # The cache of `ThreadReader.find_truncated_channels`. It is replaced when a missing parent is stored.
         self.truncated_channels: dict[CheckpointKey, set[str]] = {}
         self._checkpoints: dict[tuple[str, str], Record] = {}
         self._writes: dict[tuple[str, str], list[Record]] = {}
@@ -175,6 +175,10 @@ class ThreadLog:
             creation_time = int(commit_time.timestamp() * 1000) - record["age"]
             record["creationTime"] = min(record.get("creationTime", creation_time), creation_time)
         namespace, key = record["namespace"], get_key(record)
+        is_missing_parent = key in self._sequence_numbers and key not in self._checkpoints
+        if is_missing_parent:
+            # The parent also precedes the branches that were stored since its first child.
+            self._sequence_numbers[key] = -self._last_sequence_number
         sequence_number = self._sequence_numbers.setdefault(key, self._create_sequence_number(record, commit_time))
         self._commit_time = commit_time
         self.next_generation = max(self.next_generation, record.get("generation", 0) + 1)
@@ -191,6 +195,8 @@ class ThreadLog:
             if parent_key in self._detached_keys:
                 self._detached_keys.add(key)
         self._records[sequence_number] = self._checkpoints[key] = self._last_checkpoint = record
+        if is_missing_parent:
+            self.truncated_channels = {}
         if latest is None or sequence_number >= self.get_sequence_number(latest):
             self.latest_checkpoints[namespace] = record
 

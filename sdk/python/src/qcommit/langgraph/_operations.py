@@ -157,7 +157,7 @@ class Operations:
                 namespace,
                 checkpoint["id"],
                 parentId=fields.checkpoint_id,
-                **order.create_fields(log, key, fields.checkpoint_id),
+                **order.create_fields(log, key, fields.checkpoint_id) | child.create_copy_order(log),
                 checkpoint=encoder.encode_value(serialized_checkpoint),
                 metadata=encoder.encode_value(serialized_metadata),
                 values=[

@@ -45,12 +45,16 @@ class ThreadReader:
     def list_checkpoints(
         self, namespace: str | None, checkpoint_id: str | None, before_id: str | None
     ) -> Iterator[Record]:
-        """Yield the complete checkpoints, newest first. None matches every checkpoint."""
+        """Yield the complete checkpoints, newest first. None matches every checkpoint.
+
+        Without a `namespace`, include the truncated ancestors, which a copy of the thread needs. LangGraph passes a
+        namespace whenever it loads the state of the listed checkpoints.
+        """
         is_before = None if before_id is None else self.create_before_filter(before_id)
         damaged_channels: set[str] = set()
         for record in filter(is_before, self.log.find_checkpoints(namespace, checkpoint_id)):
             is_complete = self._check_completeness(record, damaged_channels)
-            if is_complete and not self._is_truncated_ancestor(record):
+            if is_complete and (namespace is None or not self._is_truncated_ancestor(record)):
                 yield record
 
     def create_before_filter(self, before_id: str) -> CheckpointFilter:
