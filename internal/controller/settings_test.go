@@ -231,11 +231,24 @@ func TestRestoreUsesCopyOfLostSettingsRevision(t *testing.T) {
 func TestRestoreRefusesUnfinishedCopyOfABackup(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		c.emptyAllDisks()
+		// The target of backup restore has no marker or claim of a cluster.
+		deleteObject := func(object objstore.ObjectInfo) error { return c.store.Delete(c.ctx, []string{object.Key}) }
+		err := errors.Join(objstore.ListAll(c.ctx, c.store, "init/", deleteObject),
+			c.store.Delete(c.ctx, []string{"cluster.json"}), c.store.Put(c.ctx, "restore.json", nil))
+		if err != nil {
+			c.Fatal(err)
+		}
+		_, err = c.restoreWithMissingData()
+		c.expectError(err, "repeat qcommit backup restore")
+	})
+}
+
+func TestRestoreIgnoresLateMarkerOfAFinishedCopy(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
 		if err := c.store.Put(c.ctx, "restore.json", nil); err != nil {
 			c.Fatal(err)
 		}
-		_, err := c.restoreWithMissingData()
-		c.expectError(err, "repeat qcommit backup restore")
+		c.restoreOnEmptyDisks()
 	})
 }
 

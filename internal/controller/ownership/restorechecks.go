@@ -28,6 +28,10 @@ func (t *takeover) checkSettings(ctx context.Context) error {
 
 // checkBackupRestoreIsFinished has no override, because the partitions that the store lacks are not lost.
 func (t *takeover) checkBackupRestoreIsFinished(ctx context.Context) error {
+	// An earlier init has passed this check, and no restore writes to a claimed store, so the key is a late duplicate.
+	if t.previous.GetOwner().ClusterID != 0 || len(t.previous.Claims) > 0 {
+		return nil
+	}
 	_, err := t.store.Get(ctx, bucket.UnfinishedRestoreKey, 0, objstore.WholeObject)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return nil
