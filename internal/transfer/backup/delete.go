@@ -30,12 +30,6 @@ func DeleteBackup(ctx context.Context, repository objstore.Store, id string) err
 	if index < 0 {
 		return fmt.Errorf("there is no backup %q; expected an ID from qcommit backup list", id)
 	}
-	if index == len(entries)-1 {
-		// The source may still use its objects, so a prune must treat it as an unfinished backup.
-		if err := held.writeMarker(ctx, pendingPrefix, id); err != nil {
-			return err
-		}
-	}
 	return deleteBackups(ctx, held, entries[index:index+1])
 }
 
@@ -85,20 +79,29 @@ func requireConfirmedDeletes(ctx context.Context, repository objstore.Store) err
 		"still delete objects here, so use another --to, or delete that key if the store has no delayed request")
 }
 
-// requireUnusedPrefix accepts only the aborted markers of a DeleteRepository, and the late keys that they hide.
+// requireUnusedPrefix accepts only the aborted markers of a DeleteRepository, and the keys of its late PUTs. The
+// markers hide late records, and a backup verifies the objects and receipts that it finds.
 func requireUnusedPrefix(ctx context.Context, repository objstore.Store) error {
 	entries, err := listEntries(ctx, repository)
 	if err != nil {
 		return err
 	}
-	isHidden := map[string]bool{}
+	isHidden, hasAbortedMarker := map[string]bool{}, false
 	for id, entry := range entries {
+		hasAbortedMarker = hasAbortedMarker || entry.isAborted
 		for _, key := range append(entry.catalogKeys, recordPrefix+id, pendingPrefix+id, abortedPrefix+id) {
 			isHidden[key] = entry.isAborted
 		}
 	}
+	latePrefixes := []string{leasePrefix, acquiredPrefix, releasedPrefix}
+	if hasAbortedMarker { // Otherwise these can be the keys of a cluster or of a restore.
+		latePrefixes = append(latePrefixes, taskPrefix, format.ObjectPrefix)
+	}
 	return objstore.ListAll(ctx, repository, "", func(object objstore.ObjectInfo) error {
-		if isHidden[object.Key] {
+		isLate := slices.ContainsFunc(latePrefixes, func(prefix string) bool {
+			return strings.HasPrefix(object.Key, prefix) && isRepositoryKey(prefix, object.Key)
+		})
+		if isLate || isHidden[object.Key] {
 			return nil
 		}
 		return newNotEmptyError(object.Key, "--to must be empty or hold backups, never a cluster")

@@ -89,6 +89,42 @@ func TestLateDeleteOfTheNewestBackupDamagesNoLaterOne(t *testing.T) {
 	f.requireRestore(LatestID, f.exportSessions(f.Store))
 }
 
+func TestLateDeleteOfAWorkersObjectsDamagesNoBackup(t *testing.T) {
+	f := newFixture(t)
+	f.createBackup()
+	flushLargeRuns(f.Cluster, 1, 6)
+	f.runBackup(f.Store, f.repository, workerOptions)
+	store := &delayingStore{Store: f.repository, putPrefix: recordPrefix}
+	_, err := PruneBackups(f.ctx, store, PruneOptions{KeepCount: 1})
+	f.Check(err)
+	f.createBackup()
+	for _, runCall := range store.lateCalls {
+		f.Check(runCall(f.ctx))
+	}
+	f.requireRestore(LatestID, f.exportSessions(f.Store))
+}
+
+func TestDuplicatePutInADeletedRepositoryBlocksNoBackup(t *testing.T) {
+	for _, prefix := range []string{leasePrefix, acquiredPrefix, releasedPrefix, taskPrefix, format.ObjectPrefix} {
+		f := newLargeFixture(t, 1, 6)
+		lateObjects := memstore.New()
+		store := interceptedStore{f.repository, func(key string, data []byte) ([]byte, error) {
+			return data, lateObjects.Put(f.ctx, key, data)
+		}}
+		f.runBackup(f.Store, store, mainOptions)
+		f.Check(DeleteRepository(f.ctx, store))
+		for key, content := range f.readObjects(lateObjects) {
+			if strings.HasPrefix(key, prefix) {
+				f.Check(f.repository.Put(f.ctx, key, []byte(content)))
+			}
+		}
+		// Another cluster uses the same object keys for different content.
+		other := newLargeFixture(t, 2, 4)
+		f.runBackup(other.Store, f.repository, mainOptions)
+		f.requireRestore(LatestID, f.exportSessions(other.Store))
+	}
+}
+
 func TestDuplicatePutListsNoPrunedBackup(t *testing.T) {
 	for _, prefix := range []string{recordPrefix, catalogPrefix} {
 		f := newFixture(t)

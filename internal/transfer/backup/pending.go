@@ -31,8 +31,8 @@ func (e *catalogEntry) isCompleted() bool {
 	return !e.isAborted && (len(e.catalogKeys) > 0 || e.pendingMarker.Key == "")
 }
 
-// abortUnfinishedBackups returns the periods in which unfinished or deleted backups have followed the last completed
-// one. Their objects must stay: the next backup uses their keys again, and a failed delete can take effect after it.
+// abortUnfinishedBackups returns the period since the start of the last completed backup. Its objects must stay,
+// whichever process copied them: the next backup may use their keys again, and a failed delete can take effect later.
 func (p *pruner) abortUnfinishedBackups(ctx context.Context) (keptGaps []*recordGap, _ error) {
 	entries, err := listEntries(ctx, p.repository)
 	if err != nil {
@@ -44,24 +44,22 @@ func (p *pruner) abortUnfinishedBackups(ctx context.Context) (keptGaps []*record
 			lastCompleted = entry
 		}
 	}
+	startTime, err := readStartTime(ctx, p.repository, lastCompleted)
+	if err != nil {
+		return nil, err
+	}
+	if putTime := getPredecessorTime(entries, lastCompleted); putTime.After(startTime) {
+		startTime = putTime
+	}
 	for _, entry := range entries {
-		marker := entry.pendingMarker
-		if marker.Key != "" && !entry.isCompleted() && !marker.ModifiedTime.Before(lastCompleted.storedTime) {
-			startTime, err := readStartTime(ctx, p.repository, lastCompleted)
-			if err != nil {
-				return nil, err
-			}
-			keptGaps = append(keptGaps, &recordGap{previous: &catalogEntry{storedTime: startTime}})
-			marker = objstore.ObjectInfo{}
-		}
 		if p.IsDryRun {
 			continue
 		}
-		if err := p.resolveEntry(ctx, entry, marker.Key); err != nil {
+		if err := p.resolveEntry(ctx, entry, entry.pendingMarker.Key); err != nil {
 			return nil, err
 		}
 	}
-	return keptGaps, nil
+	return []*recordGap{{previous: &catalogEntry{storedTime: startTime}}}, nil
 }
 
 // readStartTime returns the start of entry's backup by the store's clock, or the zero value if it is unknown. The
@@ -72,6 +70,18 @@ func readStartTime(ctx context.Context, repository objstore.Store, entry *catalo
 		return time.Time{}, ignoreDamage(err)
 	}
 	return entry.getStoreStartTime(stored), nil
+}
+
+// getPredecessorTime returns the time of the record that last found in the catalog at its start, or the zero value.
+// Concurrent backups share a sequence, so the earliest one counts.
+func getPredecessorTime(entries map[string]*catalogEntry, last *catalogEntry) (putTime time.Time) {
+	for _, entry := range entries {
+		isPredecessor := entry.isCompleted() && entry.hasRecord && entry.sequence+1 == last.sequence
+		if isPredecessor && (putTime.IsZero() || entry.storedTime.Before(putTime)) {
+			putTime = entry.storedTime
+		}
+	}
+	return putTime
 }
 
 // resolveEntry aborts entry unless it is completed, and then deletes obsoleteKey unless that is empty.
