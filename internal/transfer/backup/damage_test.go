@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
@@ -44,6 +45,7 @@ func TestDamagedIndexFileOfTheSourceCostsOnlyItsSessions(t *testing.T) {
 			if len(summary.Problems) != 1 || !strings.Contains(summary.Problems[0], key) {
 				t.Fatalf("%s of %s: the problems are %q", damage, key, summary.Problems)
 			}
+			f.backdateObjects()
 			f.pruneBackups(PruneOptions{KeepCount: 1}, summary.ID)
 			target := memstore.New()
 			_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
@@ -72,6 +74,7 @@ func TestPruneKeepsTheObjectsOfAMissingIndexFile(t *testing.T) {
 	key := format.GetFileID(f.Partitions[0].GetManifest().Runs[0].File).GetIndexKey(0)
 	original, err := treetest.ApplyDamage(f.ctx, f.repository, key, treetest.Deletion)
 	f.Check(err)
+	f.backdateObjects()
 	if result := f.pruneBackups(PruneOptions{KeepCount: 1}, summary.ID); len(result.Problems) != 1 {
 		t.Fatalf("the problems are %q; expected one", result.Problems)
 	}
@@ -95,6 +98,7 @@ func TestLostSourceObjectCausesNoRereadAndKeepsNoUnrelatedBackup(t *testing.T) {
 	if err != nil || len(summary.Problems) != 1 || progress.VerifiedBytes.Load() > largeSize/2 {
 		t.Errorf("backup = %+v, %v, after reading %d bytes", summary, err, progress.VerifiedBytes.Load())
 	}
+	f.backdateObjects()
 	f.pruneBackups(PruneOptions{KeepCount: 1}, summary.ID)
 }
 
@@ -126,6 +130,7 @@ func TestPruneErasesRemovedMessagesOfAQuarantinedObject(t *testing.T) {
 		f := newFixture(t)
 		history := f.createQuarantineHistory(t, damage)
 		earlier, later := f.createBackupOf(history.intact), f.createBackupOf(history.erased)
+		f.backdateObjects()
 		f.pruneBackups(PruneOptions{KeepCount: 2}, earlier.ID, later.ID)
 		f.requireRestore(earlier.ID, f.exportSessions(history.intact))
 		f.pruneBackups(PruneOptions{KeepCount: 1}, later.ID)
@@ -144,7 +149,9 @@ func TestPruneErasesRemovedMessagesOfAQuarantinedObject(t *testing.T) {
 func TestPruneKeepsTheCopyOfAQuarantinedObject(t *testing.T) {
 	f := newFixture(t)
 	history := f.createQuarantineHistory(t, treetest.FlippedBit)
-	f.pruneBackups(PruneOptions{KeepCount: 1}, f.createBackupOf(history.erased).ID)
+	id := f.createBackupOf(history.erased).ID
+	f.backdateObjects()
+	f.pruneBackups(PruneOptions{KeepCount: 1}, id)
 	if f.readObjects(f.repository)[history.copyKey] == "" {
 		t.Fatalf("the repository lacks the copy %q", history.copyKey)
 	}
@@ -209,4 +216,12 @@ func TestFirstBackupUsesTheCopyOfALostManifest(t *testing.T) {
 		}
 		f.requireRestore(summary.ID, expected)
 	}
+}
+
+// backdateObjects moves the objects before the start of every backup, so that only a reference protects them.
+func (f *fixture) backdateObjects() {
+	f.Check(objstore.ListAll(f.ctx, f.repository, format.ObjectPrefix, func(object objstore.ObjectInfo) error {
+		f.repository.putTimes.Store(object.Key, object.ModifiedTime.Add(-time.Hour))
+		return nil
+	}))
 }
