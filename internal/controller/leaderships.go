@@ -48,11 +48,33 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 			draft.EditNode(record).IsSaturated = node.IsSaturated
 		}
 	}
-	for _, transfer := range balancer.PlanTransfers(nodes, partitions) {
+	// A partition's last transfer takes effect.
+	transfers := append(balancer.PlanTransfers(nodes, partitions), l.planLinkTransfers(draft, nodes, partitions)...)
+	for _, transfer := range transfers {
 		group := draft.Groups[transfer.Partition]
 		draft.SetTargetLeader(group, draft.Nodes[transfer.Receiver].Id)
 		l.leaderships.transferDeadlines[group.FirstHash] = now + l.agent.getUnreachableTimeout()
 	}
+}
+
+// planLinkTransfers moves each leadership to a receiver that reaches more members. A member that its leader does not
+// reach gets no commits, erases nothing and completes no repair. The receivers never reach fewer than their leader.
+func (l *leader) planLinkTransfers(
+	draft *clustermap.Draft, nodes []balancer.Node, partitions []balancer.Partition,
+) (transfers []balancer.Transfer) {
+	for index, partition := range partitions {
+		countFailedLinks := func(node int) int {
+			return clustermap.CountFailedLinks(draft.Groups[index], draft.Nodes[node].Id, l.observations)
+		}
+		leaderCount := countFailedLinks(partition.Leader)
+		for _, receiver := range partition.Receivers {
+			if leaderCount > 0 && nodes[receiver].IsLive && countFailedLinks(receiver) < leaderCount {
+				transfers = append(transfers, balancer.Transfer{Partition: index, Receiver: receiver})
+				break
+			}
+		}
+	}
+	return transfers
 }
 
 // followElections makes each actual leader the target leader, unless a transfer can still succeed. It returns

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -33,12 +36,17 @@ func TestStatusReportsReplicasBehindFailedLink(t *testing.T) {
 		}
 		s.assignControllerRoles()
 		unblock := s.blockLinks(func(from, to *machine) bool { return from != s.a && to != s.a })
+		// A transfer to s.a, which reaches both, would end the lag.
+		s.dropMessages(s.a, func(message *rpb.RaftMessage) bool {
+			return raftpb.MessageType(message.Type) == raftpb.MsgTimeoutNow
+		})
 		for _, deletion := range deletions {
 			s.requireWrite(deletion)
 		}
 		s.requireOverdueErasure("disk_erasure_overdue")
 		s.waitForProblemText("partition_underreplicated", " lags")
 		unblock()
+		s.network.filterFrame = nil
 		s.waitForErasure()
 	})
 }

@@ -108,6 +108,7 @@ func (m *Map) GetBalancerInput(observations Observations) ([]balancer.Node, []ba
 		partition.Weight = weights[index]
 		partition.Leader, _ = m.searchNode(group.TargetLeaderId)
 		partition.Home, _ = m.searchNode(GetHomeNodeID(group))
+		failedLinkCount := CountFailedLinks(group, group.TargetLeaderId, observations)
 		isSettled := report.GetLeaderNodeId() == group.TargetLeaderId
 		for _, id := range group.TargetNodeIds {
 			replica, _ := m.searchNode(id)
@@ -116,12 +117,27 @@ func (m *Map) GetBalancerInput(observations Observations) ([]balancer.Node, []ba
 			case id == group.TargetLeaderId:
 			case id == report.GetLeaderNodeId():
 				nodes[replica].IsTransferring, nodes[partition.Leader].IsTransferring = true, true
-			case isSettled && !slices.Contains(report.UnreadyNodeIds, id) && isVoter(group, id):
+			case isSettled && !slices.Contains(report.UnreadyNodeIds, id) && isVoter(group, id) &&
+				CountFailedLinks(group, id, observations) <= failedLinkCount:
 				partition.Receivers = append(partition.Receivers, replica)
 			}
 		}
 	}
 	return nodes, partitions
+}
+
+// CountFailedLinks returns the number of target nodes of group that report, but have no contact with the replica on
+// nodeID. A peer with a replica must confirm that, because the reports about a restarted node change one by one.
+func CountFailedLinks(group *Group, nodeID uint64, observations Observations) (count int) {
+	for _, peerID := range FindReplicaReport(group, nodeID, observations).GetDisconnectedNodeIds() {
+		peer := FindReplicaReport(group, peerID, observations)
+		isEmptyLearner := peer.GetLastIndex() == 0 && !isVoter(group, peerID)
+		if slices.Contains(group.TargetNodeIds, peerID) && observations.GetNodeReport(peerID) != nil &&
+			(isEmptyLearner || slices.Contains(peer.GetDisconnectedNodeIds(), nodeID)) {
+			count++
+		}
+	}
+	return count
 }
 
 func isVoter(group *Group, nodeID uint64) bool {
