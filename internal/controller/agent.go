@@ -85,7 +85,7 @@ type AgentOptions struct {
 	ReadCachedCommits commitcache.ReadFunc
 	// MeasureCPU, unless it is nil, returns the used fraction of the available CPU time since its last call.
 	MeasureCPU func() float64
-	// GetCacheErasedUntil is commitcache.Cache.GetErasedUntil.
+	// GetCacheErasedUntil is the earlier GetErasedUntil of commitcache.Cache and tree.IndexStore.
 	GetCacheErasedUntil func() time.Duration
 
 	// Address is where other nodes and clients reach this node.

@@ -198,7 +198,8 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: n.describeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
-		MaxBucketFormatVersion: c.MaxBucketFormatVersion, GetCacheErasedUntil: n.diskCache.GetErasedUntil,
+		MaxBucketFormatVersion: c.MaxBucketFormatVersion,
+		GetCacheErasedUntil:    func() time.Duration { return min(n.diskCache.GetErasedUntil(), n.trees.GetErasedUntil()) },
 	})
 	return err
 }

@@ -18,6 +18,9 @@ func (s *IndexStore) GetUnopenedFileLifetime() time.Duration {
 	return maxUnopenedFileLifetime
 }
 
+// GetErasedUntil returns a monotonic time. The files that had been unused for an erase interval by then are removed.
+func (s *IndexStore) GetErasedUntil() time.Duration { return time.Duration(s.erasedUntil.Load()) }
+
 // IsEmpty reports whether the node has no index file, even after a power loss.
 func (s *IndexStore) IsEmpty() bool {
 	names, err := s.options.FS.List(indexDirectory)

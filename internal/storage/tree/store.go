@@ -3,7 +3,9 @@
 package tree
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -82,6 +84,8 @@ type IndexStore struct {
 	// seconds to fail, so a rebuild asks other replicas first during that time.
 	isStoreFailing  atomic.Bool
 	isStoreImpaired atomic.Bool
+	// erasedUntil is the result of GetErasedUntil.
+	erasedUntil atomic.Int64
 
 	mutex sync.Mutex // guards files, and each file's references and expiry
 	files map[string]*localFile
@@ -214,10 +218,9 @@ func (s *IndexStore) openTree(ctx context.Context, manifest *format.Manifest, ma
 
 // RemoveUnused deletes the local files that no Tree uses.
 func (s *IndexStore) RemoveUnused() {
+	// This call covers the files that were unused one lifetime ago. They expire one erase interval after that.
+	erasedUntil := s.options.Runtime.Elapsed() - s.GetUnopenedFileLifetime() + time.Duration(s.eraseInterval.Load())
 	names, err := s.options.FS.List(indexDirectory)
-	if err != nil {
-		s.options.Logger.Warn("cannot list the index files", "error", err)
-	}
 	s.mutex.Lock()
 	for name, file := range s.files {
 		file.expiresAt = min(file.expiresAt, s.options.Runtime.Elapsed()+s.GetUnopenedFileLifetime())
@@ -235,9 +238,17 @@ func (s *IndexStore) RemoveUnused() {
 		// If an Open races with this removal, the first read that misses the file fetches it again.
 		if !isUsed {
 			file.pinHandle()
-			_ = s.options.FS.Remove(indexDirectory + "/" + name) // A concurrent call may have removed it.
+			// A concurrent call may have removed it.
+			if removeErr := s.options.FS.Remove(indexDirectory + "/" + name); !errors.Is(removeErr, fs.ErrNotExist) {
+				err = cmp.Or(err, removeErr)
+			}
 			pause := s.GetUnopenedFileLifetime() / removalTimeDivisor / time.Duration(len(names))
 			_ = sched.Sleep(s.ctx, s.options.Runtime, pause)
 		}
 	}
+	if err != nil {
+		s.options.Logger.Warn("cannot remove the unused index files", "error", err)
+		return
+	}
+	s.erasedUntil.Store(int64(erasedUntil))
 }
