@@ -199,7 +199,9 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
 		MaxBucketFormatVersion: c.MaxBucketFormatVersion,
-		GetCacheErasedUntil:    func() time.Duration { return min(n.diskCache.GetErasedUntil(), n.trees.GetErasedUntil()) },
+		GetCacheErasedUntil: func() time.Duration {
+			return min(n.diskCache.GetErasedUntil(), n.trees.GetErasedUntil())
+		},
 	})
 	return err
 }
