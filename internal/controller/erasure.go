@@ -68,6 +68,8 @@ type erasureStep struct {
 	knowsHolders bool
 	// pendingAge is that of the oldest removal that any node reports, or 0.
 	pendingAge time.Duration
+	// resolvedUntil is the wall time before which all removals have left the replicas, or 0 if that is unknown.
+	resolvedUntil int64
 	// hasUnobservedRemoval is true if a removal has ended while no leader observed which nodes missed it.
 	hasUnobservedRemoval bool
 }
@@ -124,6 +126,10 @@ func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 	// ended only if no leader observed that removal.
 	nodeStep := step
 	nodeStep.pendingAge = max(step.pendingAge, unrecordedAge)
+	nodeStep.resolvedUntil = step.wallTime - unrecordedAge.Microseconds()
+	for _, group := range draft.GetPartitions() {
+		nodeStep.resolvedUntil = min(nodeStep.resolvedUntil, l.erasure.groupsErasedUntil[group.FirstHash])
+	}
 	if step.hasUnobservedRemoval {
 		step = nodeStep
 	}
@@ -238,13 +244,15 @@ func (s erasureStep) getCheckpointInterval(recordedDuration time.Duration) time.
 // addErasureCheckpoint adds cleanDuration to the checkpoints of node, and advances its record to those that have
 // reached one erase interval. A node that restarts often is never clean for a whole interval.
 func (s erasureStep) addErasureCheckpoint(node *clustermap.Node, cleanDuration time.Duration) {
-	newest := &controllerpb.ErasureCheckpoint{Time: s.wallTime - s.pendingAge.Microseconds()}
+	// The checkpoint's own interval covers the removals that nodes report only for their local interval.
+	oldestPendingTime := s.wallTime - s.pendingAge.Microseconds()
+	newest := &controllerpb.ErasureCheckpoint{Time: max(oldestPendingTime, s.resolvedUntil)}
 	var remaining []*controllerpb.ErasureCheckpoint
 	for _, checkpoint := range node.ErasureCheckpoints {
 		checkpoint.Time = min(checkpoint.Time, newest.Time) // The clocks may have been set back.
 		checkpoint.CleanDurationMs += cleanDuration.Milliseconds()
 		if checkpoint.CleanDurationMs > s.eraseInterval.Milliseconds() {
-			node.PendingErasureTime = max(node.PendingErasureTime, checkpoint.Time)
+			node.PendingErasureTime = max(node.PendingErasureTime, min(checkpoint.Time, oldestPendingTime))
 		} else {
 			remaining = append(remaining, checkpoint)
 		}

@@ -83,3 +83,22 @@ func TestNewLeaderAdvancesErasureRecordToOldestAncestor(t *testing.T) {
 		t.Errorf("pending_erasure_time is %d, expected %d", pendingTime, erasedUntil)
 	}
 }
+
+func TestErasureCheckpointCountsTheLocalIntervalOnce(t *testing.T) {
+	const eraseInterval, unresolvedAge = 150 * time.Second, 100 * time.Second
+	// The second age is that of a disk that is late, beyond which the record must not advance.
+	for _, pendingAge := range []time.Duration{unresolvedAge + eraseInterval, 4 * eraseInterval} {
+		node, now := &clustermap.Node{PendingErasureTime: 1}, time.Hour
+		for range 20 {
+			now += progressSaveInterval
+			erasureStep{
+				eraseInterval: eraseInterval, wallTime: now.Microseconds(), pendingAge: pendingAge,
+				resolvedUntil: (now - unresolvedAge).Microseconds(),
+			}.addErasureCheckpoint(node, progressSaveInterval)
+		}
+		age := now - time.Duration(node.PendingErasureTime)*time.Microsecond
+		if age < pendingAge || age > pendingAge+progressSaveInterval {
+			t.Errorf("the record has the age %v, expected %v to %v", age, pendingAge, pendingAge+progressSaveInterval)
+		}
+	}
+}
