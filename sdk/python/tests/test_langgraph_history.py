@@ -163,6 +163,15 @@ def test_orders_a_subgraph_checkpoint_after_the_root_checkpoint_that_it_has_over
     assert list(saver.list(create_config(thread_id, "agent"), before=before)) == []
 
 
+def test_orders_a_subgraph_checkpoint_after_the_initial_stub_of_its_run(client, thread_id):
+    saver, stub, unstored = QCommitSaver(client), empty_checkpoint(), empty_checkpoint()
+    saver.put(create_config(thread_id, "agent"), empty_checkpoint(), {"parents": {"": unstored["id"]}}, {})
+    stub_config = saver.put(create_config(thread_id), stub, {"step": -2}, {})
+    final_config = saver.put(stub_config, empty_checkpoint(), {"step": 1}, {})
+    assert list(saver.list(create_config(thread_id, "agent"), before=stub_config)) == []
+    assert len(list(saver.list(create_config(thread_id, "agent"), before=final_config))) == 1
+
+
 def test_keeps_the_order_of_a_thread_that_is_copied_newest_first(client, thread_id):
     saver, source, config = QCommitSaver(client), InMemorySaver(), create_config(thread_id)
     Chat(source, thread_id).run_turn("1")

@@ -28,6 +28,9 @@ interface StoredHistory {
 
 type CheckpointFilter = (record: CheckpointRecord) => Promise<boolean>;
 
+/** With durability "exit", LangGraph stores a first run's initial checkpoint at the end, as a stub with this `step`. */
+const stubStep = -2;
+
 /** Reports whether a subgraph keeps its state between invocations. The namespace of any other has a task ID. */
 export function isStatefulSubgraph(namespace: string): boolean {
   return namespace !== "" && !namespace.includes(":");
@@ -153,7 +156,11 @@ export class ThreadReader {
     if (ownBound) return this.log.compareOrder(record, ownBound) < 0;
     // A subgraph's checkpoint can overtake the one of the enclosing graph under which it ran, so that one is compared.
     const enclosingId = await this.getEnclosingId(record, bound.namespace);
-    return this.log.compareOrder(this.log.getCheckpoint(bound.namespace, enclosingId ?? "") ?? record, bound) < 0;
+    const enclosing = this.log.getCheckpoint(bound.namespace, enclosingId ?? "");
+    if (enclosingId && !enclosing && (await this.loadValue<CheckpointMetadata>(bound.metadata)).step === stubStep) {
+      return enclosingId < bound.checkpointId;
+    }
+    return this.log.compareOrder(enclosing ?? record, bound) < 0;
   }
 
   async getEnclosingId(record: CheckpointRecord, namespace: string): Promise<string | undefined> {

@@ -113,6 +113,17 @@ test("orders a subgraph's checkpoint after the root checkpoint that it has overt
   expect(await listTuples(saver, threadId, "agent", { before })).toEqual([]);
 });
 
+test("orders a subgraph's checkpoint after the initial stub of its run", async () => {
+  const [threadId, saver, stub, unstored] = [randomUUID(), createSaver(), emptyCheckpoint(), emptyCheckpoint()];
+  const metadata = { source: "loop", step: 1, parents: {} } as const;
+  const subgraphConfig = { configurable: { thread_id: threadId, checkpoint_ns: "agent" } };
+  await saver.put(subgraphConfig, emptyCheckpoint(), { ...metadata, parents: { "": unstored.id } }, {});
+  const stubConfig = await saver.put(createThreadConfig(threadId), stub, { ...metadata, step: -2 }, {});
+  const finalConfig = await saver.put(stubConfig, emptyCheckpoint(), metadata, {});
+  expect(await listTuples(saver, threadId, "agent", { before: stubConfig })).toEqual([]);
+  expect(await listTuples(saver, threadId, "agent", { before: finalConfig })).toHaveLength(1);
+});
+
 test.each([false, true])(
   "keeps the order of a thread that is copied newest first, with isDelta %s",
   async (isDelta) => {

@@ -14,6 +14,9 @@ from ._log import TaskWrite, ThreadLog, get_key
 
 CheckpointFilter = Callable[[Record], bool]
 
+# With durability "exit", LangGraph stores a first run's initial checkpoint at the end, as a stub with this `step`.
+_STUB_STEP = -2
+
 
 @dataclass(slots=True)
 class _StoredHistory:
@@ -132,7 +135,10 @@ class ThreadReader:
         if bound["namespace"] != record["namespace"]:
             # A subgraph's checkpoint can overtake that of the enclosing graph under which it ran, so that is compared.
             enclosing_id = self.get_enclosing_id(record, bound["namespace"])
-            record = self.log.get_checkpoint(bound["namespace"], enclosing_id) or record
+            enclosing = self.log.get_checkpoint(bound["namespace"], enclosing_id)
+            if enclosing_id and not enclosing and self.load_value(bound["metadata"]).get("step") == _STUB_STEP:
+                return enclosing_id < str(bound["checkpointId"])
+            record = enclosing or record
         return self.log.get_sequence_number(record) < self.log.get_sequence_number(bound)
 
     def get_enclosing_id(self, record: Record, namespace: str) -> str:
