@@ -79,6 +79,18 @@ def test_replays_a_pruned_subgraph_from_its_state(saver, session_id, config, dur
     assert graph.invoke(graph_input, graph.get_state(config).config)["answer"] == ["1", "2"]
 
 
+def test_keeps_the_subgraph_state_before_the_parent_of_an_interrupted_call(saver, session_id, config):
+    graph = create_agent_graph(saver)
+    graph.invoke({"question": "1"}, config)
+    agent_config = {"configurable": {"thread_id": session_id, "checkpoint_ns": "agent"}}
+    expected_config = saver.get_tuple(agent_config).config
+    graph.update_state(agent_config, {"memory": ["later"]}, "model")
+    graph.invoke({"question": "pay"}, config, durability="exit")
+    saver.prune([session_id])
+    entries = saver.list(agent_config, before=saver.get_tuple(config).parent_config)
+    assert [entry.config for entry in entries] == [expected_config]
+
+
 def test_fails_a_replay_whose_subgraph_state_is_pruned_after_its_start(saver, session_id, config):
     graph = create_agent_graph(saver)
     for question in ("1", "pay"):

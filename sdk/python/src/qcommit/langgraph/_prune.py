@@ -44,9 +44,12 @@ def _find_replay_checkpoints(reader: ThreadReader, root: Record | None, latest: 
         return [previous, following, reader.log.get_parent(following)] if following else []
 
     selected = select_boundary(lambda record: reader.is_before(record, root))
-    has_base = "parentId" in root and reader.load_value(root["metadata"]).get("source") in ("update", "fork")
-    if has_base and (boundary := select_boundary(reader.create_before_filter(root["parentId"]))):
-        selected += [reader.log.get_parent(root), *boundary]
+    has_base = reader.load_value(root["metadata"]).get("source") in ("update", "fork")
+    # With durability "exit", the replay of an interrupted call is also bounded by the parent.
+    if "parentId" in root and (has_base or selected):
+        boundary = select_boundary(reader.create_before_filter(root["parentId"]))
+        if boundary and (has_base or boundary != selected):
+            selected += [reader.log.get_parent(root), *boundary]
     # A running root graph may not have stored the checkpoint under which the subgraph runs.
     root_id = reader.get_enclosing_id(latest, "")
     is_unstored = root_id and not reader.log.is_known("", root_id)
