@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
@@ -100,11 +101,25 @@ func TestBackupUnderLoadRestoresSessionsAndCluster(t *testing.T) {
 	}
 	_, err := f.RunCommand(f.ctx, "backup", "delete", "--from", repositoryURL, "--all")
 	requireErrorText(t, err, "confirm with --yes")
+	getFailureCount := func() int64 {
+		stats, err := f.Store.GetStats(f.ctx)
+		requireNoError(t, err)
+		return stats.InjectedFaults["failure"]
+	}
+	previousFailureCount, startTime := getFailureCount(), time.Now()
 	runCommand("backup", "delete", "--from", repositoryURL, "--all", "--yes")
+	const attemptTimeout = 2 * time.Second
+	mayHaveUnknownOutcome := getFailureCount() > previousFailureCount || time.Since(startTime) >= attemptTimeout
+	backupArguments := []string{"backup", "--store", restoredURL, "--to", repositoryURL}
+	if _, err = f.RunCommand(f.ctx, backupArguments...); err == nil || !mayHaveUnknownOutcome {
+		requireNoError(t, err)
+		return
+	}
 	// A failed DELETE leaves a marker. An operator may remove it, because this store delays no request.
+	requireErrorText(t, err, "can still delete objects here")
 	repository, err := objstore.Open(f.ctx, repositoryURL, objstore.Options{Credentials: fakestore.Credentials})
 	requireNoError(t, err)
 	deleteObject := func(object objstore.ObjectInfo) error { return repository.Delete(f.ctx, []string{object.Key}) }
 	requireNoError(t, objstore.ListAll(f.ctx, repository, "unconfirmed-delete/", deleteObject))
-	runCommand("backup", "--store", restoredURL, "--to", repositoryURL)
+	runCommand(backupArguments...)
 }
