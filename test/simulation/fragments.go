@@ -57,7 +57,6 @@ func (n *versionedNetwork) Send(channel transport.Channel, address string, messa
 		// All members were upgraded at some time, after which an older binary cannot serve. Or this process, which
 		// runs the current code, has proposed a joint configuration, as no older binary does.
 		n.isOld = false
-		clear(n.machine.oldTokens)
 	}
 	if isFrame {
 		if n.isOld {
@@ -79,22 +78,30 @@ func hasJointEntry(message *rpb.RaftMessage) bool {
 
 func (n *versionedNetwork) inspectEntries(address string, frame *rpb.Frame) {
 	sim := n.machine.sim
+	requireUpgradedRecipient := func(content string) {
+		// A process discards the content of a frame without one of its own tokens.
+		if recipient := sim.findMachine(address); recipient != nil && recipient.oldTokens[frame.EchoedToken] {
+			sim.fail("%s sent %s to %s, which cannot decode it", n.machine.address, content, address)
+		}
+	}
 	for _, message := range frame.Messages {
-		for _, entry := range message.Entries {
-			if bytes.HasPrefix(entry.Data, fragmentedWritesHeader) {
+		for offset, entry := range message.Entries {
+			switch {
+			case raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2:
+				// A new learner skips the membership changes before its own, which are committed.
+				if message.Index+1+uint64(offset) > message.Commit {
+					requireUpgradedRecipient("an uncommitted joint entry")
+				}
+			case bytes.HasPrefix(entry.Data, fragmentedWritesHeader):
 				sim.countEvent("replication of a fragmented commit")
-			} else if !bytes.HasPrefix(entry.Data, fragmentHeader) {
-				continue
-			}
-			// A process discards the content of a frame without one of its own tokens.
-			if recipient := sim.findMachine(address); recipient != nil && recipient.oldTokens[frame.EchoedToken] {
-				sim.fail("%s sent an entry of version 2 to %s, which cannot decode it", n.machine.address, address)
+				requireUpgradedRecipient("a fragmented commit")
+			case bytes.HasPrefix(entry.Data, fragmentHeader):
+				requireUpgradedRecipient("a fragment")
 			}
 		}
 	}
-	if n.isOld {
-		n.machine.oldTokens[frame.Token] = true
-	}
+	// Each peer has its own token, so the check continues for the peers to which no frame has announced an upgrade.
+	n.machine.oldTokens[frame.Token] = n.isOld
 }
 
 // isOnlyOutdated reports whether the only problem in status is node_outdated, and names only older binaries.
