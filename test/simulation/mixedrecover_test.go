@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -62,4 +64,42 @@ func TestRecoverRefusesOldReleaseThatMayBeNamed(t *testing.T) {
 		s.requireErrorText(err, refusal)
 		s.store.intercept = nil
 	})
+}
+
+// The caller's map shows no group with both nodes, but can be outdated.
+func TestRecoverRefusesTwoNodesThatMayRun(t *testing.T) {
+	runScenario(t, func(s *settings) {
+		useOldBinaries(s)
+		s.nodeCount, s.partitionCount = 5, 1
+	}, func(s *scenario) {
+		s.commitToAllSessions()
+		s.sleep(time.Minute)
+		first, second := s.findMachinesWithoutCommonGroup()
+		callerIndex := slices.IndexFunc(s.machines, func(m *machine) bool { return m != first && m != second })
+		s.answerAsOldRelease()
+		defer s.isolateMachine(first)()
+		defer s.isolateMachine(second)()
+		request := &pb.RecoverRequest{LostNodes: []string{first.address, second.address}, Force: true}
+		_, err := s.callRecover(s.machines[callerIndex], request)
+		s.requireErrorText(err, "an older release answers through the store")
+		s.store.intercept = nil
+	})
+}
+
+func (s *scenario) findMachinesWithoutCommonGroup() (first, second *machine) {
+	for index, first := range s.machines {
+		for _, second := range s.machines[:index] {
+			hasCommonGroup := false
+			for _, view := range s.inspectGroups() {
+				ids := clustermap.GetVoterNodeIDs(view.membership)
+				hasCommonGroup = hasCommonGroup ||
+					slices.Contains(ids, first.lastNodeID) && slices.Contains(ids, second.lastNodeID)
+			}
+			if !hasCommonGroup {
+				return first, second
+			}
+		}
+	}
+	s.fail("every pair of the %d machines has a common group", len(s.machines))
+	return nil, nil
 }
