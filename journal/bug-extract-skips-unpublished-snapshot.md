@@ -10,4 +10,4 @@
   - `extract` reads the replaced entries from another log. If none has all of them, it skips the range, says why, and exits with 1.
 - **Tests:** `TestVoterWithoutLeaderPublishesItsSnapshot`, `TestExtractionReadsEntriesOfUnpublishedSnapshot`,
   `TestRangeWithUnpublishedSnapshotNeedsReplacedEntries`.
-- **Cost:** without the leader's directory, `extract` also skips the range if the PUT succeeded and no log records that.
+- **Cost:** without the leader's directory, `extract` needs [`--store`](bug-extract-ignores-voter-publication.md) if the PUT succeeded and no log records that.

@@ -160,7 +160,12 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 		}
 		logs = append(logs, log)
 	}
-	ranges, err := extract.FindStoredRanges(logs)
+	ranges, err := extract.FindStoredRanges(logs, func(manifest *format.Manifest) (bool, error) {
+		if e.store == nil {
+			return false, nil
+		}
+		return bucket.ContainsFlushedWrites(ctx, sched.NewSystemRuntime(), e.store, manifest)
+	})
 	if err != nil {
 		return err
 	}

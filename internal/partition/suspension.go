@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // maxPublicationCount bounds the concurrency of PublishPendingManifests.
 const maxPublicationCount = 8
+
+// incompleteFlushRetryDelay limits the listings for an object that may never return.
+const incompleteFlushRetryDelay = 5 * time.Second
 
 // SuspendWrites refuses the node's writes for duration, and flushes the partitions that it leads.
 func (m *Manager) SuspendWrites(duration time.Duration) {
@@ -48,10 +52,14 @@ func (m *Manager) ListPendingManifests() (manifests []*format.Manifest) {
 }
 
 // PublishPendingManifests takes the result of ListPendingManifests, and runs in any task. It needs no leader, because
-// an installed snapshot is committed.
+// an installed snapshot is committed. It skips a manifest whose objects are lost.
 func (m *Manager) PublishPendingManifests(ctx context.Context, manifests []*format.Manifest) error {
 	return sched.RunConcurrently(m.options.Runtime, maxPublicationCount, len(manifests), func(index int) error {
-		return bucket.PublishPendingManifest(ctx, m.options.Runtime, m.options.Store, manifests[index])
+		err := bucket.PublishPendingManifest(ctx, m.options.Runtime, m.options.Store, manifests[index])
+		if errors.Is(err, bucket.ErrIncompleteFlush) {
+			return nil
+		}
+		return err
 	})
 }
 
@@ -65,9 +73,14 @@ func (p *partition) publishWithoutLeader() {
 	}
 	p.leaderlessPublication = manifest
 	publish := func() {
-		if err := m.PublishPendingManifests(m.ctx, []*format.Manifest{manifest}); err != nil && m.ctx.Err() == nil {
+		err := bucket.PublishPendingManifest(m.ctx, m.options.Runtime, m.options.Store, manifest)
+		if err != nil && m.ctx.Err() == nil {
 			p.logger.Warn("cannot publish the manifest of a snapshot", "error", err)
-			_ = sched.Sleep(m.ctx, m.options.Runtime, storeRetryDelay) // The event loop ends with the context.
+			retryDelay := storeRetryDelay
+			if errors.Is(err, bucket.ErrIncompleteFlush) {
+				retryDelay = incompleteFlushRetryDelay
+			}
+			_ = sched.Sleep(m.ctx, m.options.Runtime, retryDelay) // The event loop ends with the context.
 			m.host.Post(func() { p.leaderlessPublication = nil })
 		}
 	}

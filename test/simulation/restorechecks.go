@@ -131,6 +131,20 @@ func (r *restoration) checkExtraction() {
 }
 
 func (sim *simulatedCluster) extractSessions(machines []*machine, sessions storedSessions) error {
+	isPublished := func(*format.Manifest) (bool, error) { return false, nil }
+	return sim.visitStoredRanges(machines, isPublished, func(stored extract.StoredRange) error {
+		extracted, err := stored.ExtractSessions()
+		for _, session := range extracted {
+			sim.countEvent("extracted session")
+			err = errors.Join(err, sessions.applyExtraction(session))
+		}
+		return err
+	})
+}
+
+func (sim *simulatedCluster) visitStoredRanges(
+	machines []*machine, isPublished extract.PublicationCheck, visit func(extract.StoredRange) error,
+) error {
 	process := sim.scheduler.NewProcess("extraction")
 	defer process.Kill()
 	var logs []*logstore.ReadOnlyStore
@@ -143,14 +157,9 @@ func (sim *simulatedCluster) extractSessions(machines []*machine, sessions store
 		}
 		logs = append(logs, log)
 	}
-	ranges, err := extract.FindStoredRanges(logs)
+	ranges, err := extract.FindStoredRanges(logs, isPublished)
 	for _, stored := range ranges {
-		extracted, extractionError := stored.ExtractSessions()
-		err = errors.Join(err, extractionError)
-		for _, session := range extracted {
-			sim.countEvent("extracted session")
-			err = errors.Join(err, sessions.applyExtraction(session))
-		}
+		err = errors.Join(err, visit(stored))
 	}
 	return err
 }

@@ -68,7 +68,7 @@ type recovery struct {
 //
 //  1. Nothing changes while a named node answers, directly or through the store, or unless every chosen log
 //     contains its partition's published state and the committed entries of the other surviving logs.
-//     If a survivor of an older release makes the answer ambiguous, at most one node is revoked, and no group is forced.
+//     If a survivor of an older release makes the answer ambiguous, at most one node is revoked and no group is forced.
 //  2. The lost nodes' disks are revoked before any group is forced, so they never form a second quorum.
 //  3. A forced partition continues in a new generation, so nothing that the lost nodes wrote can replace its state.
 //  4. After an interruption, a group with the forced membership also has the forced entries.

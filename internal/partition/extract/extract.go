@@ -30,8 +30,8 @@ type StoredRange struct {
 	CoversEveryQuorum bool
 	// DamagedEntryCount is the number of entries that no log has intact.
 	DamagedEntryCount int
-	// LacksSnapshotEntries is true if no log has all entries that a blocked leader's snapshot has replaced, and the
-	// newest log does not record the publication of its manifest.
+	// LacksSnapshotEntries is true if no log has all entries that a blocked leader's snapshot has replaced, and
+	// neither the newest log nor the bucket shows the publication of its manifest.
 	LacksSnapshotEntries bool
 
 	replicas replicaSet
@@ -45,16 +45,19 @@ func (r StoredRange) IsComplete() bool {
 	return r.CoversEveryQuorum && r.DamagedEntryCount == 0 && !r.LacksSnapshotEntries
 }
 
+// PublicationCheck reports whether the bucket is known to have every write of manifest.
+type PublicationCheck func(manifest *format.Manifest) (bool, error)
+
 // FindStoredRanges divides all hashes among the partitions in logs, in order. A range that no log
 // covers has ReplicaCount 0.
-func FindStoredRanges(logs []*logstore.ReadOnlyStore) ([]StoredRange, error) {
+func FindStoredRanges(logs []*logstore.ReadOnlyStore, isPublished PublicationCheck) ([]StoredRange, error) {
 	if err := checkIdentities(logs); err != nil {
 		return nil, err
 	}
 	replicas := map[uint64]replicaSet{}
 	for _, log := range logs {
 		for _, group := range log.Groups() {
-			replica, err := inspectStoredReplica(group)
+			replica, err := inspectStoredReplica(group, isPublished)
 			if err != nil {
 				return nil, fmt.Errorf("partition %016x: %w", group.ID(), err)
 			} else if replica != nil {

@@ -86,7 +86,8 @@ func (r testReplica) openLogAfterSnapshot(
 
 func requireExtraction(t *testing.T, logs []*logstore.ReadOnlyStore, isComplete bool, expectedCount int) {
 	t.Helper()
-	stored, commitCount := requireValue(FindStoredRanges(logs))[0], 0
+	isPublished := func(*format.Manifest) (bool, error) { return false, nil }
+	stored, commitCount := requireValue(FindStoredRanges(logs, isPublished))[0], 0
 	for _, session := range requireValue(stored.ExtractSessions()) {
 		requireValue(0, session.ReadCommits(func(commit format.Commit) error {
 			commitCount++

@@ -33,7 +33,7 @@ type storedReplica struct {
 }
 
 // inspectStoredReplica returns nil for the controller's group and for a replica without state.
-func inspectStoredReplica(log *logstore.Group) (*storedReplica, error) {
+func inspectStoredReplica(log *logstore.Group, isPublished PublicationCheck) (*storedReplica, error) {
 	snapshot, err := log.Snapshot()
 	if log.ID() == format.AllHashes.Last || len(snapshot.GetData()) == 0 {
 		return nil, err
@@ -57,7 +57,10 @@ func inspectStoredReplica(log *logstore.Group) (*storedReplica, error) {
 	}
 	if err == nil && logentry.PrecedesPublication(manifest, replica.checkpointIndex) &&
 		!replica.hasPublishedEntry(manifest.LogIndex) {
-		replica.unpublishedTerm = snapshot.GetMetadata().GetTerm()
+		var isInBucket bool
+		if isInBucket, err = isPublished(manifest); !isInBucket {
+			replica.unpublishedTerm = snapshot.GetMetadata().GetTerm()
+		}
 	}
 	return replica, err
 }
