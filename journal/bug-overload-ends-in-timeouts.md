@@ -7,10 +7,10 @@
 | Cause | Fix | Test |
 | --- | --- | --- |
 | A connection's goroutine returned to the poller after a window with little progress, which reset its measure of unread input | It stays until it has caught up | |
-| At most half of a timeout is deducted for the time in the sockets, because that may be one stall | A lag that is as long without its longest stall causes a refusal on arrival | `TestRequestsThatAgeInOneSocketAreRefused`, `TestRequestsThatAgeInLongPassesAreRefused`, `TestOneStallOfTheReceiverRefusesNothing` |
+| At most half of a timeout is deducted for the time in the sockets, because that may be one stall | Repeated passes of that length cause a refusal on arrival, as does [a measured age](bug-busy-connection-refuses-timely-commits.md) of three quarters | `TestRequestsThatAgeInOneSocketAreRefused`, `TestRequestsThatAgeInLongPassesAreRefused`, `TestOneStallOfTheReceiverRefusesNothing` |
 | Receivers queued requests faster than the dispatcher removed expired ones. It admitted none, so the rule for a lasting excess never started. | Receivers yield after each batch. While an expired request is 100 ms overdue, clients with a backlog are refused on arrival. | `TestLateDispatcherCausesRefusalsOnArrival` |
 | The predicted execution time counted for at most a quarter of the timeout | It counts for half | `TestExpiryAllowsForAnExecutionOfHalfTheTimeout` |
-| An HTTP request's wait for memory ignored its timeout | The timeout starts before the body is read | `TestHTTPRequestThatWaitsForMemoryIsRefusedWithinItsTimeout` |
+| An HTTP request's wait for memory ignored its timeout | The timeout includes that wait, [but not the upload](bug-expired-http-upload-is-executed.md) | `TestHTTPRequestThatWaitsForMemoryIsRefusedWithinItsTimeout` |
 
 - **Wrong guess:** That the sockets were the whole cause. The first two fixes alone raised the timeouts, to 275,015 in one run. The ages of the commit IDs
   showed 198,000 refusals that left the queue over 0.75 s late. The refusal for an overdue request gave 59,634, and with the yield 9,546, in single runs.

@@ -50,7 +50,7 @@ func (c *framedConnection) openStream(s *Server, origin *caller, credential secu
 
 // HandleInput implements poller.Handler.
 func (c *framedConnection) HandleInput(input []byte) int {
-	c.inputLag, c.lastingInputLag = 0, 0
+	c.inputLag = 0
 	rest := input
 	for work := 0; ; {
 		batch, isComplete := framing.CutFrame(rest)
@@ -85,7 +85,7 @@ func (c *framedConnection) ReceiveMessage(source io.Reader) error {
 	if c.inputError != nil {
 		return c.inputError
 	}
-	c.inputLag, c.lastingInputLag = c.connection.GetInputLag()
+	c.inputLag = c.connection.GetInputLag()
 	return c.receiveBatch(func() (requestBuffer, error) { return c.receiveFrame(source) })
 }
 

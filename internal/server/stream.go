@@ -47,9 +47,8 @@ type stream struct {
 	watcher *routeWatcher
 	request pb.Request
 	routes  *pb.Routes
-	// inputLag bounds the time that the current batch has waited for a goroutine of its connection.
-	// lastingInputLag is the same without its longest stall.
-	inputLag, lastingInputLag time.Duration
+	// inputLag is a lower bound of the time that the current batch has waited for a goroutine of its connection.
+	inputLag time.Duration
 }
 
 // newStream returns a stream that calls wakeSender when its outbox has changed. ctx must end after it.

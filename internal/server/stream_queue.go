@@ -29,7 +29,7 @@ func (s *stream) admitRequest(run *requestRun, batch *receivedBatch, data []byte
 		return
 	}
 	pending.sessionID = sessionID
-	if isInputTooLate(request, len(data), s.lastingInputLag) {
+	if s.inputLag >= (admission.Request{Timeout: getTimeout(request)}).GetMaxWaitTime() {
 		run.refuseRequest(pending, getOperationLabel(getOperation(request)), s.resources.execution.earlyRefusal)
 		return
 	}
@@ -103,11 +103,11 @@ func (s *stream) enqueueRequest(queued admission.Request, data []byte, request *
 }
 
 // getRemainingTime deducts the time of request in the socket and of its response in the outbox. That estimate may be
-// the length of a stall that preceded the request, so it takes at most half of the timeout.
+// the length of a stall that preceded the request, so it takes at most half of the timeout, unless inputLag is more.
 func (s *stream) getRemainingTime(request *pb.Request) time.Duration {
 	timeout := getTimeout(request)
 	transitTime := 2*s.getPause() + s.server.requestPoller.lag.getDuration() + s.inputLag
-	return timeout - min(transitTime, timeout/2)
+	return timeout - max(min(transitTime, timeout/2), s.inputLag)
 }
 
 func (s *stream) countWaitingRequests(count int64, blocksInput bool) {

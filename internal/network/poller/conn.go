@@ -119,17 +119,11 @@ func (c *Conn) Close() error {
 // connection whose input is large enough for a goroutine.
 func (c *Conn) PauseInput(duration time.Duration) { c.pause = duration }
 
-// GetInputLag, called from ReceiveMessage, returns for how long further input has been waiting after every message.
-// That bounds the age of the current one. lastingLag omits the longest interval between two messages, and so any one
-// stall of the reader.
-func (c *Conn) GetInputLag() (lag, lastingLag time.Duration) {
-	backlog := &c.socket.backlog
-	lag = backlog.lastMessageTime.Sub(backlog.startTime)
-	return lag, lag - backlog.longestInterval
-}
+// GetInputLag, called from ReceiveMessage, returns a lower bound of the time for which the message has been unread.
+func (c *Conn) GetInputLag() time.Duration { return c.socket.backlog.messageAge }
 
-func (c *Conn) receiveMessage(source io.Reader) error {
-	c.socket.backlog.addMessage(time.Now())
+func (c *Conn) receiveMessage(source *prefixedReader) error {
+	c.socket.backlog.addMessage(time.Now(), len(source.prefix) > 0, c.socket.getUnreadSize)
 	return c.handler.ReceiveMessage(source)
 }
 
@@ -191,7 +185,7 @@ func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
 	for isBusy := true; isBusy && err == nil; source.size = 0 {
 		err = c.receiveUntil(source, time.Now().Add(busyWindow))
 		// On a busy processor, a window can end with little input received and much unread.
-		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize || !c.socket.backlog.startTime.IsZero()
+		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize || !c.socket.backlog.isEmpty()
 	}
 	releaseWaitFile(c.socket.waitFile)
 	c.socket.waitFile = nil

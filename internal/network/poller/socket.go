@@ -85,6 +85,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.remainingCallCount--
 	for {
 		size, err := s.transfer(readDescriptor, buffer)
+		s.backlog.readSize += int64(size)
 		if size == 0 && err == nil && len(buffer) > 0 {
 			return 0, io.EOF
 		}
@@ -96,6 +97,13 @@ func (s *socket) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+}
+
+// getUnreadSize returns the number of bytes in the receive buffer, or 0 after an error.
+func (s *socket) getUnreadSize() int {
+	query := func(descriptor int, _ []byte) (int, error) { return unix.IoctlGetInt(descriptor, unreadSizeRequest) }
+	size, _ := s.transfer(query, nil)
+	return size
 }
 
 func (s *socket) Write(data []byte) (writtenSize int, err error) {

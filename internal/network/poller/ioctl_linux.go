@@ -1,0 +1,6 @@
+package poller
+
+import "golang.org/x/sys/unix"
+
+// unreadSizeRequest is FIONREAD.
+const unreadSizeRequest = unix.SIOCINQ
