@@ -7,7 +7,7 @@
   or at the saturated leader, joined the end of that backlog, and expired behind calls with more time left. Round-robin turns also served new
   calls while old ones expired.
 - **Fix:** A partition admits the request that expires first instead of the oldest one. Once that has waited for a quarter of its timeout, it takes
-  the round-robin turns too. A client's requests keep their order. After a period with refusals the earlier order applies, because otherwise a flood with short
+  the round-robin turns too, [except from an older request with a long timeout](bug-short-timeouts-starve-quiet-client.md). A client's requests keep their order. After a period with refusals the earlier order applies, because otherwise a flood with short
   timeouts would displace quiet clients and those with long timeouts.
 - **Cost:** A second heap for requests that wait. A quiet client can wait as long as the others in a long backlog that refuses nothing.
 - **Tests:** That test now permits no failure. `TestUrgentRequestOvertakesOnlyOtherClients` and `TestShortTimeoutsDoNotDisplaceLongOnesInALastingExcess`.

@@ -77,8 +77,9 @@ type Waiter[T any] struct {
 //     limit can therefore be exceeded by one request.
 //  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its most
 //     urgent request and round-robin by client, so that the delay is divided between clients of high and low rates.
-//     The most urgent one expires first, and takes every turn after a quarter of its timeout. Once the backlog has
-//     had refusals, it is the oldest.
+//     The most urgent one expires first. After a quarter of its timeout it also takes the round-robin turns, but
+//     leaves them to an oldest request that has waited for less than a quarter of its own. Once the backlog has had
+//     refusals, the most urgent one is the oldest, and round-robin keeps its turns.
 //     A request that has already had its turn (Request.IsResumed) comes first.
 //  4. A request expires unless it can be finished within three quarters of its timeout. The group's throughput
 //     predicts the execution time, which counts for at most half of it.
@@ -412,11 +413,18 @@ func (q *Queue[T]) pruneOwner(o *owner) {
 func selectClient[T any](now time.Duration, group *owner) *owner {
 	isRoundRobin := group.isRoundRobinNext
 	group.isRoundRobinNext = !isRoundRobin
+	oldest := group.arrivals.Front().Value.(*Waiter[T])
 	// With an excess no order serves every request, and short timeouts must not displace long ones or quiet clients.
-	urgent := group.arrivals.Front().Value.(*Waiter[T])
+	urgent := oldest
 	if first := group.expiries[0]; !group.throughput.hasExcess {
 		urgent = first.waiter.(*Waiter[T])
-		isRoundRobin = isRoundRobin && now+getMaxExecutionTime(urgent.arrivalTime, first.time) < first.time
+		// Round-robin would serve new requests while old ones expire.
+		if isRoundRobin && isNearExpiry(now, urgent.arrivalTime, first.time) {
+			if isNearExpiry(now, oldest.arrivalTime, group.expiries[oldest.groupHeapIndex].time) {
+				return urgent.client
+			}
+			return oldest.client // The order of expiry alone would starve a long timeout.
+		}
 	}
 	if !isRoundRobin {
 		return urgent.client
@@ -424,6 +432,11 @@ func selectClient[T any](now time.Duration, group *owner) *owner {
 	client := group.waiting.Front().Value.(*owner)
 	group.waiting.MoveToBack(client.element)
 	return client
+}
+
+// isNearExpiry reports whether a request has waited for a quarter of its timeout, after which rule 4 may refuse it.
+func isNearExpiry(now, arrivalTime, expiryTime time.Duration) bool {
+	return now+getMaxExecutionTime(arrivalTime, expiryTime) >= expiryTime
 }
 
 // getMaxExecutionTime returns the most by which rule 4 advances expiryTime, which is half of the timeout.

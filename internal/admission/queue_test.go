@@ -232,3 +232,24 @@ func TestUrgentRequestOvertakesOnlyOtherClients(t *testing.T) {
 		t.Errorf("the order is %v, expected %v", order, expected)
 	}
 }
+
+func TestBacklogWithShortTimeoutsDoesNotStarveLongTimeout(t *testing.T) {
+	const backlogLength, interval = 10, 100 * time.Millisecond
+	q := NewQueue[string](1, 100)
+	busy := Request{Key: Key{Client: "busy"}, Cost: 1, Size: 1, Timeout: 3 * backlogLength * interval}
+	quiet := Request{Key: Key{Client: "quiet"}, Cost: 1, Size: 1, Timeout: time.Hour}
+	var quietWaiter *Waiter[string]
+	for step := range 5 * backlogLength {
+		now := time.Duration(step) * interval
+		q.Enqueue(now, busy, "busy")
+		if step == 3*backlogLength {
+			quietWaiter = q.Enqueue(now, quiet, "quiet")
+		}
+		if step >= backlogLength {
+			q.Release(q.Dequeue(now).Grant)
+		}
+	}
+	if !quietWaiter.Grant.IsHeld() {
+		t.Errorf("the quiet request still waits after %d admissions", 2*backlogLength)
+	}
+}
