@@ -170,3 +170,20 @@ func TestHTTPRequestThatWaitsForMemoryIsRefusedWithinItsTimeout(t *testing.T) {
 	f.post("commit", `{"session_id":"a","messages":[`+uploadMessage+`]}`, "Qcommit-Timeout-Ms", "400").
 		expect(t, http.StatusServiceUnavailable, "unavailable")
 }
+
+func TestHTTPTimeoutExcludesTheUpload(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, Options{StallTimeout: time.Hour})
+	held, _ := f.server.unaryResources.execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)
+	pause := func() {
+		time.Sleep(5500 * time.Millisecond)
+		time.AfterFunc(300*time.Millisecond, held.release) // The commit needs a part of its timeout for the queue.
+	}
+	f.httpClient.Transport = &http.Transport{
+		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+			return dialPausing(address, pause)
+		},
+	}
+	f.post("commit", `{"session_id":"a","messages":[`+uploadMessage+`]}`, "Qcommit-Timeout-Ms", "5000").
+		expect(t, http.StatusOK, "")
+}

@@ -7,6 +7,7 @@ import (
 	"mime"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -50,16 +51,22 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 func (s *Server) executeOperation(
 	writer http.ResponseWriter, request *http.Request, decode requestDecoder, call Call,
 ) (backend.Message, messageEncoding, error) {
-	ctx, cancel, err := applyTimeoutHeader(request)
+	timeout, err := parseTimeoutHeader(request)
 	if err != nil {
 		return nil, "", err
 	}
-	defer cancel()
-	body, err := s.readBody(ctx, writer, request, call)
+	ctx := request.Context()
+	upload := &uploadContext{Context: ctx, body: request.Body, startTime: time.Now(), timeout: timeout}
+	body, err := s.readBody(upload, writer, request, call)
 	if err != nil {
 		return nil, "", err
 	}
 	defer call.ReleaseRequestBuffer()
+	if deadline, hasDeadline := upload.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
 	var operation backend.Message
 	var encoding messageEncoding
 	bulk.RunIfLarge(len(body), func() { operation, encoding, err = decode(body) })
@@ -70,26 +77,24 @@ func (s *Server) executeOperation(
 	return response, encoding, err
 }
 
-// applyTimeoutHeader returns the context of request, with a deadline if the caller has stated its timeout.
-func applyTimeoutHeader(request *http.Request) (context.Context, context.CancelFunc, error) {
+// parseTimeoutHeader returns 0 unless the caller has stated its timeout.
+func parseTimeoutHeader(request *http.Request) (time.Duration, error) {
 	const name = "Qcommit-Timeout-Ms"
 	value := request.Header.Get(name)
 	if value == "" {
-		return request.Context(), func() {}, nil
+		return 0, nil
 	}
 	timeoutMs, err := strconv.ParseUint(value, 10, 32)
 	if err != nil || timeoutMs == 0 {
-		return nil, nil, backend.NewInvalidArgumentError("%s is %.200q; expected a positive 32-bit integer",
-			name, value)
+		return 0, backend.NewInvalidArgumentError("%s is %.200q; expected a positive 32-bit integer", name, value)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(timeoutMs)*time.Millisecond)
-	return ctx, cancel, nil
+	return time.Duration(timeoutMs) * time.Millisecond, nil
 }
 
 // readBody returns the body in the request buffer of call, which it acquires once the first HeadSize bytes have
 // arrived. After an error, call holds no buffer.
 func (s *Server) readBody(
-	ctx context.Context, writer http.ResponseWriter, request *http.Request, call Call,
+	upload *uploadContext, writer http.ResponseWriter, request *http.Request, call Call,
 ) ([]byte, error) {
 	if request.ContentLength > backend.MaxRequestSize {
 		return nil, backend.NewTooLargeError("the request body", int(request.ContentLength),
@@ -103,7 +108,7 @@ func (s *Server) readBody(
 		// Beyond its head, a body of unknown length reserves backend.MaxRequestSize.
 		headLimit = s.options.SmallBodySize
 	}
-	head, err := io.ReadAll(io.LimitReader(request.Body, int64(headLimit)))
+	head, err := io.ReadAll(io.LimitReader(upload, int64(headLimit)))
 	if err != nil {
 		return nil, newBodyError(len(head), err)
 	}
@@ -114,10 +119,34 @@ func (s *Server) readBody(
 			capacity = backend.MaxRequestSize
 		}
 	}
-	rest := &bodyReader{source: request.Body, size: len(head)}
-	return call.ReceiveBody(ctx, Body{
+	rest := &bodyReader{source: upload, size: len(head)}
+	return call.ReceiveBody(upload, Body{
 		Head: head, Rest: rest, MaxSize: capacity, SetReadDeadline: http.NewResponseController(writer).SetReadDeadline,
 	})
+}
+
+// uploadContext reads a request's body, and has a deadline that excludes the time of those reads. The deadline bounds
+// the waits for memory, and does not close Done.
+type uploadContext struct {
+	context.Context
+	body      io.Reader
+	startTime time.Time
+	// timeout is 0 for none.
+	timeout      time.Duration
+	readDuration atomic.Int64
+}
+
+// Deadline implements context.Context.
+func (c *uploadContext) Deadline() (time.Time, bool) {
+	return c.startTime.Add(c.timeout + time.Duration(c.readDuration.Load())), c.timeout > 0
+}
+
+// Read implements io.Reader.
+func (c *uploadContext) Read(buffer []byte) (int, error) {
+	startTime := time.Now()
+	count, err := c.body.Read(buffer)
+	c.readDuration.Add(int64(time.Since(startTime)))
+	return count, err
 }
 
 // bodyReader converts the errors of source, and fails if that continues after backend.MaxRequestSize bytes.
