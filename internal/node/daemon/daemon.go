@@ -180,6 +180,7 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 		positionFile = file
 		return file
 	}
+	removeSpoolFiles(options.DataDirectory)
 	serverOptions := server.Options{
 		CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry,
 		Logger:          options.Logger,
