@@ -7,6 +7,7 @@
 - **Fix:** the node replaces the ID only if no attempt can have taken effect. A forwarder or gateway prefixes the leader's message after an unknown outcome,
   and only the unchanged message counts. Gateways of 0.3.0 do not, so an expired ID is replaced only once every node is upgraded.
 - **Cost:** through a node with a slow clock, a write gets `outcome_unknown` if its leader fails, or during an upgrade. In 0.3.0 it always did.
-- **Limit:** the retries of the replacement are protected like those of a caller's own ID, by their age. Repeating one takes a node whose clock is already wrong,
-  a lost response, and then a suspension that stops both clocks for the whole deduplication window.
-- **Test:** `TestGeneratedIDIsNotReplacedAfterUnknownOutcome` and `TestExpiredGeneratedIDIsNotReplacedBesideOldGateways`.
+- **Second cause:** the replacement had no time, so only their age protected its own retries. It is now dated by the cluster's time in the leader's refusal,
+  and expires like any generated ID. The cost: such writes fail, as in 0.3.0, while [the cluster's time repeats](bug-repeated-time-refuses-generated-ids.md).
+- **Tests:** `TestGeneratedIDIsNotReplacedAfterUnknownOutcome`, `TestExpiredGeneratedIDIsNotReplacedBesideOldGateways`,
+  `TestWriteWithoutCommitIDSurvivesWrongClock` and `TestRefusalOfCommitIDTimeHasClusterTime`.

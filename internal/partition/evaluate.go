@@ -69,7 +69,7 @@ func (e *evaluator) evaluateWrite(
 		return verdict{refusal: err}
 	}
 	if write.HasCommitID {
-		if result := e.checkCommitID(write); !result.isAccepted() {
+		if result := e.checkCommitID(write, now); !result.isAccepted() {
 			return result
 		}
 	}
@@ -108,7 +108,7 @@ func (e *evaluator) evaluateWrite(
 }
 
 // checkCommitID accepts only a new commit ID. A retry gets the response of its first attempt.
-func (e *evaluator) checkCommitID(write queuedWrite) verdict {
+func (e *evaluator) checkCommitID(write queuedWrite, now int64) verdict {
 	earlier, isFound, err := e.findDedupRecord(write)
 	switch {
 	case err != nil:
@@ -130,9 +130,9 @@ func (e *evaluator) checkCommitID(write queuedWrite) verdict {
 		return e.checkReplay(write)
 	case e.state.isCommitIDExpired(write.CommitIDTime):
 		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			backend.ExpiredCommitIDMessagePrefix+"%s, before the deduplication window; if the request is new, "+
-				"correct the client's clock",
-			time.UnixMicro(write.CommitIDTime).UTC().Format(time.RFC3339))
+			backend.ExpiredCommitIDMessagePrefix+"%s, before the deduplication window at %s; if the request is "+
+				"new, correct the client's clock",
+			time.UnixMicro(write.CommitIDTime).UTC().Format(time.RFC3339), backend.FormatClusterTime(now))
 		expiration.IsExpired = true
 		return verdict{refusal: expiration}
 	}

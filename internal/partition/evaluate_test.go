@@ -133,3 +133,14 @@ func TestVerdictsAfterAProposedWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalOfCommitIDTimeHasClusterTime(t *testing.T) {
+	for _, idTime := range []int64{testWatermark, testCommitTime + maxClockSkew.Microseconds() + 1} {
+		e := &evaluator{state: &fakeState{}, overlay: newOverlay(7)}
+		write := queuedWrite{Write: &backend.Write{HasCommitID: true, CommitIDTime: idTime}}
+		message := e.evaluateWrite(write, testCommitTime, testCommitTime, 0, &logentry.Record{}).refusal.GetMessage()
+		if clusterTime, _ := backend.ParseClusterTime(message); clusterTime.UnixMicro() != testCommitTime {
+			t.Errorf("%q has the time %v, expected %d microseconds", message, clusterTime, testCommitTime)
+		}
+	}
+}

@@ -23,9 +23,9 @@ func checkCommitIDTime(idTime, commitTime int64) *pb.Error {
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 		backend.FutureCommitIDMessagePrefix+
-			"%s, more than %s after the cluster's time %s; correct the client's clock",
+			"%s, more than %s after %s; correct the client's clock",
 		time.UnixMicro(idTime).UTC().Format(time.RFC3339), maxClockSkew,
-		time.UnixMicro(commitTime).UTC().Format(time.RFC3339))
+		backend.FormatClusterTime(commitTime))
 }
 
 // checkWriteAge refuses write if another attempt of its call may have taken effect and left the

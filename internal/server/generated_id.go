@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
 	"strings"
 	"time"
 
@@ -13,17 +12,20 @@ import (
 // executeWithGeneratedID runs a write whose caller has sent no commit ID.
 //
 // If this node's clock is wrong, the leader refuses the time in a generated ID. If no attempt can have taken effect,
-// the write is then repeated with an ID without a time. The age of the call is no such proof, because both clocks of a
-// suspended machine can stop.
+// the write is then repeated with an ID with the cluster's time. Neither that proof nor the expiry of the second ID
+// depends on the age of the call, because both clocks of a suspended machine can stop.
 func (s *Server) executeWithGeneratedID(
 	ctx context.Context, executeWrite func(ctx context.Context, commitID string) (message, error),
 ) (message, error) {
-	startTime := time.Now()
-	response, err := executeWrite(ctx, backend.NewCommitID(startTime))
+	response, err := executeWrite(ctx, backend.NewCommitID(time.Now()))
 	if err == nil || !s.isTimeRefusedWithoutEffect(backend.ConvertError(err)) {
 		return response, err
 	}
-	return executeWrite(backend.WithFirstSendTime(ctx, startTime), rand.Text())
+	clusterTime, isFound := backend.ParseClusterTime(backend.ConvertError(err).Message)
+	if !isFound {
+		return response, err
+	}
+	return executeWrite(ctx, backend.NewCommitID(clusterTime))
 }
 
 // isTimeRefusedWithoutEffect reports whether refusal is a leader's own refusal of the time in a commit ID. Each

@@ -3,12 +3,16 @@ package server
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// skewedBackend refuses every commit ID with a time, and every write without an age.
+var skewedClusterTime = time.Date(2020, time.January, 2, 3, 4, 5, 6000, time.UTC).UnixMicro()
+
+// skewedBackend refuses every commit ID that is not dated skewedClusterTime. That includes an ID without a time,
+// whose retry a leader would apply again after a suspension of the sender's clocks.
 type skewedBackend struct {
 	*memoryBackend
 	timeError *pb.Error
@@ -16,7 +20,7 @@ type skewedBackend struct {
 
 func (b skewedBackend) Submit(submissions ...backend.Submission) {
 	runSubmissions(submissions, func(writes []backend.Write, sink backend.Sink) {
-		if writes[0].CommitIDTime == 0 && !writes[0].FirstSendTime.IsZero() {
+		if writes[0].CommitIDTime == skewedClusterTime {
 			b.SubmitWrites(writes, sink)
 			return
 		}
@@ -26,7 +30,8 @@ func (b skewedBackend) Submit(submissions ...backend.Submission) {
 
 func TestWriteWithoutCommitIDSurvivesWrongClock(t *testing.T) {
 	for _, timeError := range []*pb.Error{
-		backend.NewInvalidArgumentError("commit_id is dated 2100"),
+		backend.NewInvalidArgumentError("commit_id is dated 2100, after %s; correct the clock",
+			backend.FormatClusterTime(skewedClusterTime)),
 		newExpiration(),
 	} {
 		leader := startFixture(t, Options{
@@ -47,7 +52,8 @@ func isUpgraded() bool { return true }
 
 func newExpiration() *pb.Error {
 	return &pb.Error{
-		Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true, Message: "commit_id was created at 2000",
+		Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true,
+		Message: "commit_id was created at 2000, before " + backend.FormatClusterTime(skewedClusterTime),
 	}
 }
 
