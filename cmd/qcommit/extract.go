@@ -171,13 +171,19 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 	}
 	skippedCount := 0
 	for _, stored := range ranges {
+		if e.store != nil {
+			if err := stored.ReadSnapshotObjects(ctx, sched.NewSystemRuntime(), e.store); err != nil {
+				return fmt.Errorf("read the unpublished flush of the hashes %v from --store: %w", stored.HashRange, err)
+			}
+		}
 		if stored.DamagedEntryCount > 0 {
 			fmt.Fprintf(e.errorOutput, "the hashes %v have %d log entries that are damaged in every directory\n",
 				stored.HashRange, stored.DamagedEntryCount)
 		}
 		if stored.LacksSnapshotEntries {
 			fmt.Fprintf(e.errorOutput, "a node with a full disk has replaced log entries of the hashes %v by a flush "+
-				"that may be unpublished; the directory of its leader has them\n", stored.HashRange)
+				"that may be unpublished; the directory of its leader has them, and so has --store until the "+
+				"objects are collected\n", stored.HashRange)
 		}
 		if !stored.HasLog() || !stored.IsComplete() && !e.allowsSingleReplica {
 			skippedCount++

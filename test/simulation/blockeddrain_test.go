@@ -113,26 +113,3 @@ func TestUncommittedWritesDrainBesideOneFullVoter(t *testing.T) {
 		s.requireFlush()
 	})
 }
-
-// Only s.a and s.c have synced the commit, and s.c then replaces it by a snapshot.
-func TestExtractionHasCommitThatFullVoterHasDropped(t *testing.T) {
-	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
-		g := s.selectGroup(0)
-		defer s.b.holdDown(false)()
-		s.store.outageCount++
-		version := s.requireWrite(s.newAppend(s.sessions[0].id)).GetCommit().GetVersion()
-		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 }
-		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
-		defer restartB()
-		defer freeDisks()
-		s.waitUntilBlocked(s.a)
-		s.installUnpublishedSnapshot()
-		sessions, other := s.readBucket(), s.a
-		if *checksKnownBugs {
-			other = s.b // restore-misses-snapshot-of-stopped-voter
-		}
-		s.requireSuccess(s.extractSessions([]*machine{s.c, other}, sessions))
-		s.requireSuccess(sessions.checkVersion(s.sessions[0].id, version))
-		s.store.intercept = nil
-	})
-}

@@ -35,6 +35,8 @@ type StoredRange struct {
 	LacksSnapshotEntries bool
 
 	replicas replicaSet
+	// snapshotSessions is the result of ReadSnapshotObjects.
+	snapshotSessions []Session
 }
 
 // HasLog reports whether any log covers the range.
@@ -130,6 +132,9 @@ type Session struct {
 	firstLiveWrite headID
 	// commits have the bounds of their remaining messages.
 	commits []backlog.Commit
+	// readSnapshotCommits is nil, or reads the messages that precede commits, which end at snapshotEndIndex.
+	readSnapshotCommits func(emit func(format.Commit) error) error
+	snapshotEndIndex    uint64
 }
 
 // headID includes the time, because a log from an old disk can reuse the versions of flushed writes.
@@ -178,6 +183,9 @@ func (s *Session) DescribeConflict(stored format.Head, manifest *format.Manifest
 // after the stored commit index, which lags behind the acknowledgments. It keeps no payload in memory.
 func (r StoredRange) ExtractSessions() ([]*Session, error) {
 	sessions := map[string]*Session{}
+	for _, session := range r.snapshotSessions {
+		sessions[session.ID] = &session
+	}
 	_, err := r.replicas.visitEntries(func(entry *raftpb.Entry) error { return r.extractEntry(sessions, entry) })
 	if err != nil {
 		return nil, err
@@ -223,6 +231,7 @@ func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
 		metadata = r.Metadata
 	}
 	s.Head, s.KeptEndIndex = r.Head.WithMetadata(metadata), min(s.KeptEndIndex, firstIndex)
+	s.snapshotEndIndex = min(s.snapshotEndIndex, firstIndex)
 	s.HasMetadataRemoval = s.HasMetadataRemoval || r.Flags&logentry.RemovesMetadata != 0
 	s.HasRemoval = s.HasRemoval || r.Flags&logentry.HasRemoval != 0
 	for len(s.commits) > 0 && s.commits[len(s.commits)-1].NextIndex > firstIndex {
@@ -245,6 +254,25 @@ func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
 // ReadCommits passes the live messages to emit, as bucket.Export does.
 func (s *Session) ReadCommits(emit func(format.Commit) error) error {
 	var lastVersion uint64
+	emitLiveMessages := func(commit format.Commit) error {
+		if commit.FirstIndex < s.Head.FirstIndex {
+			messages, err := commit.DecodeMessages()
+			if err != nil {
+				return err
+			}
+			messages = messages[s.Head.FirstIndex-commit.FirstIndex:]
+			commit.FirstIndex, commit.MessageCount = s.Head.FirstIndex, uint32(len(messages))
+			commit.Payload = payload.Append(nil, messages)
+		}
+		if commit.Version == s.Head.Version {
+			commit.Metadata = s.Head.Metadata
+		}
+		lastVersion = commit.Version
+		return emit(commit)
+	}
+	if err := s.visitSnapshotCommits(emitLiveMessages); err != nil {
+		return err
+	}
 	for _, located := range s.commits {
 		if located.NextIndex <= s.Head.FirstIndex {
 			continue
@@ -258,22 +286,9 @@ func (s *Session) ReadCommits(emit func(format.Commit) error) error {
 			Version: located.Version, FirstIndex: located.FirstIndex, CommitTime: located.CommitTime,
 			MessageCount: uint32(located.NextIndex - located.FirstIndex), Payload: data,
 		}
-		if commit.FirstIndex < s.Head.FirstIndex {
-			messages, err := commit.DecodeMessages()
-			if err != nil {
-				return err
-			}
-			messages = messages[s.Head.FirstIndex-commit.FirstIndex:]
-			commit.FirstIndex, commit.MessageCount = s.Head.FirstIndex, uint32(len(messages))
-			commit.Payload = payload.Append(nil, messages)
-		}
-		if commit.Version == s.Head.Version {
-			commit.Metadata = s.Head.Metadata
-		}
-		if err := emit(commit); err != nil {
+		if err := emitLiveMessages(commit); err != nil {
 			return err
 		}
-		lastVersion = commit.Version
 	}
 	if s.Head.IsDeleted || lastVersion == s.Head.Version {
 		return nil

@@ -24,6 +24,8 @@ type storedReplica struct {
 	log                                  *logstore.Group
 	replicaID, lastHash                  uint64
 	checkpointIndex, lastTerm, lastIndex uint64
+	// manifest is that of the checkpoint.
+	manifest *format.Manifest
 	// membership is the newest applied one.
 	membership *rpb.Membership
 	// hasLostRecords is true if the log can end early or have replaced entries.
@@ -48,7 +50,7 @@ func inspectStoredReplica(log *logstore.Group, isPublished PublicationCheck) (*s
 		return nil, err
 	}
 	replica := &storedReplica{
-		log: log, replicaID: metadata.ReplicaId, lastHash: manifest.LastHash,
+		log: log, replicaID: metadata.ReplicaId, lastHash: manifest.LastHash, manifest: manifest,
 		checkpointIndex: snapshot.GetMetadata().GetIndex(), membership: checkpoint.Membership,
 	}
 	replica.lastIndex, err = log.LastIndex()

@@ -57,3 +57,13 @@ func IsDroppedVersion(manifest *Manifest, version uint64) bool {
 	return listHistories(manifest)[0].HistoryVersion < version && version < manifest.HistoryVersion &&
 		findHistory(manifest, version) == nil
 }
+
+// FindLastFlushedVersion returns the last version that manifest has of the history that starts at historyVersion.
+func FindLastFlushedVersion(manifest *Manifest, historyVersion uint64) (version uint64, isFound bool) {
+	for _, history := range listHistories(manifest) {
+		if history.HistoryVersion == historyVersion {
+			return history.LastVersion, true
+		}
+	}
+	return 0, false
+}

@@ -1,5 +1,5 @@
-"""In the simulation, a full voter replaces an acknowledged commit by a snapshot whose manifest is unpublished. Neither the
-bucket nor an extraction of its disk and the third one has that commit. --control extracts the leader's disk instead of the third."""
+"""In the simulation, a full voter replaces an acknowledged commit by a snapshot whose manifest is unpublished. Once the
+flush's index files are collected, an extraction of its disk and the third one lacks that commit. --control keeps them."""
 
 from harness import IS_CONTROL, run_script
 from simulation_seeds import find_failure

@@ -1,0 +1,85 @@
+package extract
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// ReadSnapshotObjects clears LacksSnapshotEntries if store has the objects that the newest log's snapshot names. They
+// then replace the missing entries. Session.ReadCommits also uses ctx.
+func (r *StoredRange) ReadSnapshotObjects(ctx context.Context, runtime sched.Runtime, store objstore.Store) error {
+	if !r.LacksSnapshotEntries {
+		return nil
+	}
+	newest := *r.replicas[0]
+	pendingSessions, isReadable, err := bucket.ListPendingSessions(ctx, runtime, store, newest.manifest)
+	if !isReadable {
+		return err
+	}
+	newest.unpublishedTerm = 0
+	completed, err := slices.Concat(replicaSet{&newest}, r.replicas[1:]).describeRange()
+	if err != nil {
+		return err
+	}
+	completed.HashRange = r.HashRange
+	for _, pending := range pendingSessions {
+		if !r.ContainsHash(xxhash.Sum64String(pending.ID)) {
+			continue
+		}
+		session := newSnapshotSession(pending, completed.replicas)
+		session.readSnapshotCommits = func(emit func(format.Commit) error) error {
+			return pending.ReadCommits(ctx, runtime, store, emit)
+		}
+		completed.snapshotSessions = append(completed.snapshotSessions, session)
+	}
+	*r = completed
+	return nil
+}
+
+// newSnapshotSession derives the removals from two heads, because a run has no record of single writes.
+func newSnapshotSession(pending *bucket.PendingSession, log replicaSet) Session {
+	head, previous := pending.Head, pending.PreviousHead
+	session := Session{
+		ID: pending.ID, Head: head, KeptEndIndex: pending.KeptEndIndex, log: log, snapshotEndIndex: head.NextIndex,
+		HasMetadataRemoval: previous.Metadata != "" && previous.Metadata != head.Metadata,
+		writes:             []headID{{head.Version, head.UpdateTime}},
+	}
+	session.HasRemoval = head.IsDeleted || session.HasMetadataRemoval ||
+		session.KeptEndIndex < previous.NextIndex || head.FirstIndex > previous.FirstIndex
+	if !head.IsDeleted {
+		session.firstLiveWrite = session.writes[0]
+		if previous.Version == 0 || previous.IsDeleted {
+			session.firstLiveWrite.version = head.RewriteVersion
+		}
+	}
+	return session
+}
+
+// visitSnapshotCommits applies the log's truncations, and omits the commits without a live message.
+func (s *Session) visitSnapshotCommits(visit func(format.Commit) error) error {
+	if s.readSnapshotCommits == nil {
+		return nil
+	}
+	err := s.readSnapshotCommits(func(commit format.Commit) error {
+		endIndex := min(commit.FirstIndex+uint64(commit.MessageCount), s.snapshotEndIndex)
+		if endIndex <= max(commit.FirstIndex, s.Head.FirstIndex) {
+			return nil
+		}
+		commit.MessageCount = uint32(endIndex - commit.FirstIndex)
+		return visit(commit)
+	})
+	if tree.IsDamage(err) {
+		return fmt.Errorf("%w: an object of its snapshot is unreadable: %w", logstore.ErrCorrupt, err)
+	}
+	return err
+}

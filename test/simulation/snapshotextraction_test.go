@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"testing"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/partition/extract"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// extractWithStore returns the bucket's content after an extraction that also reads the objects of snapshots.
+func (s *scenario) extractWithStore(machines ...*machine) (sessions storedSessions, hasRemoval bool) {
+	sessions = s.readBucket()
+	isPublished := func(*format.Manifest) (bool, error) { return false, nil }
+	s.requireSuccess(s.visitStoredRanges(machines, isPublished, func(stored extract.StoredRange) error {
+		err := stored.ReadSnapshotObjects(context.Background(), s.main, s.store.content)
+		if err != nil || !stored.IsComplete() {
+			return err
+		}
+		extracted, err := stored.ExtractSessions()
+		for _, session := range extracted {
+			hasRemoval = hasRemoval || session.HasRemoval
+			err = errors.Join(err, sessions.applyExtraction(session))
+		}
+		return err
+	}))
+	return sessions, hasRemoval
+}
+
+// deleteUnpublishedIndexFiles has the effect of a restored cluster's search for orphans.
+func (s *scenario) deleteUnpublishedIndexFiles() {
+	ctx, isPublished := context.Background(), map[format.ObjectID]bool{}
+	manifests, err := bucket.LoadManifests(ctx, s.store.content, format.AllHashes)
+	s.requireSuccess(err)
+	for _, manifest := range manifests {
+		for _, run := range manifest.Runs {
+			isPublished[format.GetFileID(run.File)] = true
+		}
+	}
+	s.requireSuccess(bucket.ListRangeKeys(ctx, s.store.content, format.ObjectPrefix, format.AllHashes,
+		func(key string) error {
+			if id, isData, _ := format.ParseObjectKey(key); isData || isPublished[id] {
+				return nil
+			}
+			return s.store.content.Delete(ctx, []string{key})
+		}))
+}
+
+// Only s.a and s.c have synced the commit, and s.c then replaces it by a snapshot.
+func TestExtractionHasCommitThatFullVoterHasDropped(t *testing.T) {
+	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
+		g, sessionID := s.selectGroup(0), s.sessions[0].id
+		s.commitToAllSessions()
+		s.requireFlush()
+		defer s.b.holdDown(false)()
+		s.store.outageCount++
+		request, removal := s.newAppend(sessionID), drawElement(s.random, "", "delete", "truncation", "trim")
+		switch removal {
+		case "delete":
+			s.deleteSession(0)
+		case "truncation":
+			request.commit.TruncateFrom = new(uint64(1))
+		case "trim":
+			request.commit.TrimBefore = new(uint64(1))
+		}
+		version := s.requireWrite(request).GetCommit().GetVersion()
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 }
+		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
+		defer restartB()
+		defer freeDisks()
+		s.waitUntilBlocked(s.a)
+		s.installUnpublishedSnapshot()
+		if *checksKnownBugs {
+			s.deleteUnpublishedIndexFiles() // restore-misses-snapshot-of-stopped-voter
+		}
+		sessions, hasRemoval := s.extractWithStore(s.c, s.b)
+		s.requireSuccess(sessions.checkVersion(sessionID, version))
+		if hasRemoval != (removal != "") {
+			s.fail("HasRemoval is %t after the removal %q", hasRemoval, removal)
+		}
+		if expected, _ := s.extractWithStore(s.c, s.a); !reflect.DeepEqual(sessions[sessionID], expected[sessionID]) {
+			s.fail("the %d commits from the objects differ from the %d from the leader's log",
+				len(sessions[sessionID]), len(expected[sessionID]))
+		}
+		s.store.intercept = nil
+	})
+}
