@@ -22,3 +22,6 @@
 | Also no round-robin turn beside an urgent request (kept) | 0 of 240 | 0 |
 
 The dropped attempt's gain is within the noise, and the delay prevents [a cycle that VMs showed](saturated-nodes.md#100-vms-of-2-cores).
+
+**Open:** In a later build, 3 of about 200 seeds fail, both with and without [the turns for an older request](bug-short-timeouts-starve-quiet-client.md).
+Two fail 37 to 107 of 71,000 calls. In the third, the saturated node inherits all 4 partitions. The cause is unknown.
