@@ -71,3 +71,16 @@ def test_completes_a_partial_copy_that_was_listed(savers, resume_index):
     assert len(list(target.list({"configurable": {"thread_id": "thread", "checkpoint_ns": ""}}))) == 1
     copy_entries(target, entries[resume_index:])
     assert read_thread(target) == read_thread(source)
+
+
+def test_repeats_a_deleted_partial_copy_only_oldest_first(savers):
+    """A `put` without its parent looks like a late write to the deleted thread."""
+    source, target = savers
+    store_steps(source, CONFIG, range(4))
+    entries = list(source.list(CONFIG))
+    copy_entries(target, entries[:2])
+    target.delete_thread("thread")
+    with pytest.raises(qcommit.HistoryChangedError, match="the thread was deleted"):
+        copy_entries(target, entries)
+    copy_entries(target, reversed(entries))
+    assert read_thread(target) == read_thread(source)
