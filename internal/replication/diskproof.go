@@ -87,8 +87,12 @@ type DiskProof struct {
 	suspectsRollback bool
 	// hasAnnouncedShutdown is true from announceShutdown until a later boot has written its witness record.
 	hasAnnouncedShutdown bool
-	written              positionRecord
-	buffer               [positionRecordSize]byte
+	// unsyncedBootCount is the sum of peer.unsyncedBootCount.
+	unsyncedBootCount int
+	// isSuspended withholds the proof from the next boot, from a report that precedes these records until their sync.
+	isSuspended bool
+	written     positionRecord
+	buffer      [positionRecordSize]byte
 }
 
 func (p *DiskProof) openFile(nodeID uint64) {
@@ -127,6 +131,10 @@ func (p *DiskProof) StartBoot(log *logstore.Store, nextBootID uint64) error {
 // recordRollback follows evidence that the disk has lost synced writes. Only catching up restores the proof.
 func (p *DiskProof) recordRollback() {
 	p.suspectsRollback = true
+	p.discardProof()
+}
+
+func (p *DiskProof) discardProof() {
 	p.baseBootID.Store(0)
 	p.isComplete.Store(false)
 }
@@ -141,6 +149,9 @@ func (p *DiskProof) recordPosition(bootID, sequence, nextBootID uint64) error {
 	record := positionRecord{
 		bootID, sequence, nextBootID, p.baseBootID.Load(),
 		p.isComplete.Load(), p.suspectsRollback, p.hasAnnouncedShutdown,
+	}
+	if p.isSuspended {
+		record.baseBootID, record.isComplete = 0, false
 	}
 	if p.file == nil || record == p.written {
 		return nil
@@ -160,6 +171,9 @@ func getShutdownKey(nodeID uint64) string { return getWitnessKey(nodeID) + ".shu
 // RecordShutdown passes the proof on to the next boot, through the peers and the bucket. The peers also pass on a
 // shutdown record that only lacks this boot's witness record. The event loop must have ended, and the log be closed.
 func (h *Host) RecordShutdown(storeTimeout time.Duration) error {
+	if h.diskProof.isSuspended {
+		h.diskProof.discardProof()
+	}
 	isAnnounced := h.isDiskComplete() || h.diskProof.followsShutdown()
 	if isAnnounced {
 		h.diskProof.hasAnnouncedShutdown = true

@@ -39,6 +39,8 @@ type peer struct {
 	currentBoot *rpb.PeerBoot
 	// unsyncedBootCount is the number of records that replace a shutdown record and are not synced.
 	unsyncedBootCount int
+	// bootSyncDeadline is when reports stop waiting for these records.
+	bootSyncDeadline time.Duration
 	// token is issued to the peer's current boot, and echoedToken was issued by the peer.
 	token, echoedToken uint64
 

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
@@ -10,6 +11,9 @@ import (
 
 // A node stores the newest boot of each peer in its WAL. A copy of the peer's disk from an earlier boot can have a
 // DiskProof, and this record reveals it even if the later boot never reached the bucket and this node has restarted.
+
+// bootSyncTimeout is how long reports wait for the sync of a record that replaces a shutdown record.
+const bootSyncTimeout = 200 * time.Millisecond
 
 func getPeerBootKey(nodeID uint64) string { return fmt.Sprintf("peer/%016x", nodeID) }
 
@@ -33,14 +37,20 @@ func (h *Host) recordPeerBoot(p *peer, frame *rpb.Frame) {
 			&rpb.PeerBoot{Position: known.Position, IsShutdown: known.IsShutdown})
 		// The first is the last confirmed boot, which a restart loop must not displace.
 		boots = slices.Delete(boots, 1, 1+max(0, len(boots)-witnessedBootCount))
-		h.storePeerBoot(p, &rpb.PeerBoot{Position: frame.Position, PreviousBoots: boots})
+		boot := &rpb.PeerBoot{Position: frame.Position, PreviousBoots: boots, LastShutdown: known.LastShutdown}
+		if known.IsShutdown {
+			boot.LastShutdown = known.Position
+		}
+		h.storePeerBoot(p, boot)
 	case frame.HasReport && len(known.PreviousBoots) > 0:
-		h.storePeerBoot(p, &rpb.PeerBoot{Position: known.Position, IsShutdown: known.IsShutdown})
+		h.storePeerBoot(p, &rpb.PeerBoot{
+			Position: known.Position, IsShutdown: known.IsShutdown, LastShutdown: known.LastShutdown,
+		})
 	}
 }
 
 // storePeerBoot leaves the reserve of a full disk to the records that release space, except to replace a shutdown
-// record. That would prove a snapshot of the shutdown, so a later boot gets no report before the replacement is synced.
+// record, which would prove a snapshot of the shutdown.
 func (h *Host) storePeerBoot(p *peer, boot *rpb.PeerBoot) {
 	replacesShutdown := h.readPeerBoot(p.nodeID).IsShutdown
 	p.currentBoot = boot
@@ -48,15 +58,44 @@ func (h *Host) storePeerBoot(p *peer, boot *rpb.PeerBoot) {
 		h.options.Log.SetMetadata(getPeerBootKey(p.nodeID), encode(boot))
 	}
 	if replacesShutdown {
+		p.bootSyncDeadline = h.now + bootSyncTimeout
 		p.unsyncedBootCount++
-		h.AfterSync(func() { p.unsyncedBootCount-- })
+		h.diskProof.unsyncedBootCount++
+		h.AfterSync(func() { h.finishBootSync(p) })
+	}
+}
+
+func (h *Host) finishBootSync(p *peer) {
+	p.unsyncedBootCount--
+	if h.diskProof.unsyncedBootCount--; h.diskProof.unsyncedBootCount == 0 {
+		h.setProofSuspended(false)
+	}
+}
+
+// tryAcknowledgePeerBoot reports whether p may get a report. A report acknowledges the replacement of a shutdown
+// record, so this node has no proof for its next boot while its disk lacks an acknowledged replacement.
+func (h *Host) tryAcknowledgePeerBoot(p *peer) bool {
+	if p.unsyncedBootCount == 0 {
+		return true
+	}
+	if h.now < p.bootSyncDeadline {
+		return false
+	}
+	h.setProofSuspended(true)
+	return h.err == nil
+}
+
+func (h *Host) setProofSuspended(isSuspended bool) {
+	h.diskProof.isSuspended = isSuspended
+	if err := h.recordCurrentPosition(); err != nil {
+		h.Fail(err)
 	}
 }
 
 // checkPreviousBoots applies a peer's records of this node. A disk that lacks such a boot loses its proof but keeps its
 // identity, so that the other voters can repair it without an operator.
 func (h *Host) checkPreviousBoots(boots []*rpb.PeerBoot) {
-	for index, boot := range boots {
+	for _, boot := range boots {
 		switch position := boot.Position; {
 		case position == nil || h.diskProof.hasCaughtUp.Load():
 		case !h.options.Log.ContainsPosition(position.BootId, position.Sequence):
@@ -65,8 +104,6 @@ func (h *Host) checkPreviousBoots(boots []*rpb.PeerBoot) {
 			if err := h.recordCurrentPosition(); err != nil {
 				h.Fail(err)
 			}
-		case boot.IsShutdown && index == len(boots)-1:
-			h.noteShutdown(position)
 		}
 	}
 }
@@ -91,6 +128,7 @@ func (h *Host) handleShutdownFrame(p *peer, frame *rpb.Frame) {
 	if frame.Position.BootId == p.currentBoot.GetPosition().GetBootId() {
 		h.storePeerBoot(p, &rpb.PeerBoot{
 			Position: frame.Position, IsShutdown: true, PreviousBoots: p.currentBoot.GetPreviousBoots(),
+			LastShutdown: p.currentBoot.GetLastShutdown(),
 		})
 	}
 }

@@ -58,14 +58,14 @@ func (g *Group) query(p *peer) {
 }
 
 func (h *Host) sendReport(p *peer, groupID, round uint64) {
-	if p.unsyncedBootCount > 0 {
+	if !h.tryAcknowledgePeerBoot(p) {
 		return // The peer repeats its query.
 	}
 	report := &rpb.ReplicaReport{
 		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions),
 		HasCheckedBucket: h.witness.isVerified.Load() && !h.witness.suspensionCheck.isUnverified(h.now),
 		Round:            &round, SuspectsRollback: h.SuspectsRollback(),
-		PreviousBoots: p.currentBoot.GetPreviousBoots(),
+		PreviousBoots: p.currentBoot.GetPreviousBoots(), LastShutdown: p.currentBoot.GetLastShutdown(),
 	}
 	if g := h.groups[groupID]; g != nil {
 		end := g.getLogEnd()
@@ -99,6 +99,7 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 	p.isChecked = true
 	h.witness.suspensionCheck.addReport(h.now, p.nodeID, report)
 	h.checkPreviousBoots(report.PreviousBoots)
+	h.noteShutdown(report.LastShutdown)
 	if report.Membership != nil {
 		h.ObserveMembership(report.GroupId, report.Membership)
 	}

@@ -23,6 +23,8 @@ const (
 	ruleAnnounceOnlyWithRecord
 	// A peer keeps each boot until a later one has confirmed the receipt of its report.
 	ruleKeepUnconfirmedBoots
+	// A peer that reports before it has synced the replacement of a shutdown record suspends its own proof.
+	ruleSuspendProofUntilSync
 )
 
 // bootSet has the bit of each boot on a disk. Boots are numbered from 1.
@@ -46,6 +48,15 @@ type peerRecord struct {
 	isShutdown bool
 	// boots has boot and the unconfirmed earlier ones.
 	boots bootSet
+	// lastShutdown is the newest earlier boot with a shutdown record.
+	lastShutdown uint8
+}
+
+// voterProof is the disk proof of C. Without one, C continues with B only after it has caught up with A.
+type voterProof struct {
+	// syncedRecord is the shutdown record on the disk while its replacement is not synced.
+	syncedRecord        peerRecord
+	isSuspended, isLost bool
 }
 
 // The arrays have A at index 0 and C at index 1.
@@ -60,6 +71,7 @@ type proofState struct {
 	file                           proofFile
 	process                        proofProcess
 	currentRecords, earlierRecords [2]peerRecord
+	voter                          voterProof
 	// commitBoot is the last boot in which B has synced a commit that C lacks.
 	bootCount, witnessBoot, shutdownBoot, commitBoot uint8
 }
@@ -68,6 +80,9 @@ type proofModel struct {
 	omittedRule proofRule
 	// storesRecordsOnA is false for a smaller search, in which A has always reported and knows no boot.
 	storesRecordsOnA bool
+	// delaysSyncOnC lets C lose the replacement of a shutdown record.
+	delaysSyncOnC bool
+	bootLimit     uint8
 }
 
 func (m proofModel) mayOmitVoter(s *proofState) bool {
@@ -95,9 +110,8 @@ func (s *proofState) noteShutdown(boot uint8) {
 func (s *proofState) receiveReport(peer int) {
 	if record := s.earlierRecords[peer]; record.boots&^s.disk.boots != 0 {
 		s.file.baseBoot, s.file.isComplete = 0, false
-	} else if record.isShutdown {
-		s.noteShutdown(record.boot)
 	}
+	s.noteShutdown(s.currentRecords[peer].lastShutdown)
 	s.process.hasReport[peer], s.earlierRecords[peer] = true, peerRecord{}
 }
 
@@ -135,11 +149,35 @@ func (m proofModel) shutDown(s *proofState, outcome int) {
 
 func (s *proofState) stopProcess() { s.process, s.earlierRecords = proofProcess{}, [2]peerRecord{} }
 
+func (s *proofState) killVoter() {
+	s.currentRecords[1], s.earlierRecords[1], s.process.hasContact[1] = s.voter.syncedRecord, peerRecord{}, false
+	s.voter = voterProof{isLost: s.voter.isLost || s.voter.isSuspended}
+}
+
+func (m proofModel) reachPeer(s *proofState, peer int) {
+	known := s.currentRecords[peer]
+	record := peerRecord{boot: s.bootCount, boots: 1 << s.bootCount, lastShutdown: known.lastShutdown}
+	if m.omittedRule != ruleKeepUnconfirmedBoots {
+		record.boots |= known.boots
+	}
+	if known.isShutdown {
+		if record.lastShutdown = known.boot; m.delaysSyncOnC && peer == 1 && !s.voter.syncedRecord.isShutdown {
+			s.voter.syncedRecord = known
+		}
+	}
+	s.earlierRecords[peer], s.currentRecords[peer], s.process.hasContact[peer] = known, record, true
+}
+
 // visitSteps calls try with the name, the condition and the effect of each step.
 func (m proofModel) visitSteps(s *proofState, try func(name string, isEnabled bool, apply func(*proofState))) {
-	p := &s.process
+	p, isUnsynced := &s.process, s.voter.syncedRecord.isShutdown
+	try("sync C", isUnsynced, func(s *proofState) { s.voter = voterProof{isLost: s.voter.isLost} })
+	try("kill C", isUnsynced, (*proofState).killVoter)
+	try("catch up and sync C", s.voter.isLost && p.hasContact[1], func(s *proofState) {
+		s.voter, s.commitBoot = voterProof{}, 0
+	})
 	if !p.isRunning {
-		try("start", s.bootCount < maxBootCount, (*proofState).startBoot)
+		try("start", s.bootCount < m.bootLimit, (*proofState).startBoot)
 		try("reboot", true, func(s *proofState) { s.file = proofFile{} })
 		try("snapshot", s.snapshot.lastBoot == 0, func(s *proofState) { s.snapshot = s.disk })
 		try("rollback", s.snapshot.lastBoot != 0, func(s *proofState) { s.disk = s.snapshot })
@@ -161,15 +199,14 @@ func (m proofModel) visitSteps(s *proofState, try func(name string, isEnabled bo
 	})
 	for peer, name := range [2]string{"A", "C"} {
 		try("reach "+name, !p.hasContact[peer] && (peer != 0 || m.storesRecordsOnA), func(s *proofState) {
-			s.earlierRecords[peer] = s.currentRecords[peer]
-			s.currentRecords[peer] = peerRecord{boot: s.bootCount, boots: 1 << s.bootCount}
-			if m.omittedRule != ruleKeepUnconfirmedBoots {
-				s.currentRecords[peer].boots |= s.earlierRecords[peer].boots
-			}
-			s.process.hasContact[peer] = true
+			m.reachPeer(s, peer)
 		})
-		try("report of "+name, p.hasContact[peer], func(s *proofState) { s.receiveReport(peer) })
-		try("confirm to "+name, p.hasReport[peer], func(s *proofState) {
+		try("report of "+name, p.hasContact[peer], func(s *proofState) {
+			if s.receiveReport(peer); peer == 1 && isUnsynced && m.omittedRule != ruleSuspendProofUntilSync {
+				s.voter.isSuspended = true
+			}
+		})
+		try("confirm to "+name, p.hasReport[peer] && p.hasContact[peer], func(s *proofState) {
 			s.currentRecords[peer].boots = 1 << s.bootCount
 		})
 	}
@@ -191,7 +228,7 @@ func (m proofModel) findFalseProof() (steps []string, stateCount int) {
 	var next proofState
 	for index := 0; index < len(states); index++ {
 		current := states[index]
-		if m.mayOmitVoter(&current) && current.process.hasReport[1] &&
+		if m.mayOmitVoter(&current) && current.process.hasReport[1] && !current.voter.isLost &&
 			!current.disk.boots.containsBoot(current.commitBoot) {
 			for ; index > 0; index = origins[index].previousIndex {
 				steps = append(steps, origins[index].step)
@@ -217,11 +254,26 @@ func TestDiskProofIsFalseOnlyWithoutOneOfItsRules(t *testing.T) {
 	for omittedRule := range ruleKeepUnconfirmedBoots + 1 {
 		t.Run(fmt.Sprint("omittedRule=", omittedRule), func(t *testing.T) {
 			t.Parallel()
-			steps, stateCount := proofModel{omittedRule, *isLong}.findFalseProof()
-			t.Logf("searched %d states; the false proof is %q", stateCount, steps)
-			if expected := omittedRule != 0; (len(steps) > 0) != expected {
-				t.Errorf("found a false proof: %t, expected %t", len(steps) > 0, expected)
-			}
+			proofModel{omittedRule: omittedRule, storesRecordsOnA: *isLong, bootLimit: maxBootCount}.checkProof(t)
 		})
+	}
+}
+
+func TestReportBeforeSyncNeedsSuspendedProof(t *testing.T) {
+	model := proofModel{delaysSyncOnC: true, bootLimit: maxBootCount - 1}
+	if *isLong {
+		model.bootLimit = maxBootCount
+	}
+	model.checkProof(t)
+	model.omittedRule = ruleSuspendProofUntilSync
+	model.checkProof(t)
+}
+
+func (m proofModel) checkProof(t *testing.T) {
+	t.Helper()
+	steps, stateCount := m.findFalseProof()
+	t.Logf("searched %d states; the false proof is %q", stateCount, steps)
+	if expected := m.omittedRule != 0; (len(steps) > 0) != expected {
+		t.Errorf("found a false proof: %t, expected %t", len(steps) > 0, expected)
 	}
 }

@@ -145,6 +145,12 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 			s.shutDown(s.b)()
 			s.store.outageCount--
 		},
+		"reboot and kill in an outage": func(s *scenario) {
+			s.store.outageCount++
+			s.rebootCleanly(s.b)
+			s.b.holdDown(false)()
+			s.store.outageCount--
+		},
 		"reboots before and in an outage": func(s *scenario) {
 			release := s.shutDown(s.b)
 			s.b.stopProcess(true)
@@ -405,6 +411,28 @@ func TestShutdownRecordOfPeerProvesNoOldDisk(t *testing.T) {
 				s.sleep(20 * time.Second)
 				releaseA()
 				s.readAllSessions()
+			})
+		})
+	}
+}
+
+func TestCleanRestartBesideStalledLogIsServed(t *testing.T) {
+	for _, isOutage := range []bool{false, true} {
+		t.Run(fmt.Sprint("isOutage=", isOutage), func(t *testing.T) {
+			runScenario(t, nil, func(s *scenario) {
+				s.waitForInitialSplits()
+				s.commitToAllSessions()
+				s.c.isLogSyncStalled = true
+				defer func() { s.c.isLogSyncStalled = false }()
+				startB := s.shutDown(s.b)
+				if isOutage {
+					s.store.outageCount++
+					defer func() { s.store.outageCount-- }()
+				}
+				startB()
+				s.commitToAllSessions()
+				s.b.holdDown(true)()
+				s.commitToAllSessions()
 			})
 		})
 	}

@@ -199,6 +199,8 @@ type PeerBoot struct {
 	IsShutdown bool `protobuf:"varint,2,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
 	// Earlier boots, oldest first, until this one has confirmed a report with them.
 	PreviousBoots []*PeerBoot `protobuf:"bytes,3,rep,name=previous_boots,json=previousBoots,proto3" json:"previous_boots,omitempty"`
+	// The position of the newest earlier boot with is_shutdown. It outlives the confirmation.
+	LastShutdown  *Position `protobuf:"bytes,4,opt,name=last_shutdown,json=lastShutdown,proto3" json:"last_shutdown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *PeerBoot) GetIsShutdown() bool {
 func (x *PeerBoot) GetPreviousBoots() []*PeerBoot {
 	if x != nil {
 		return x.PreviousBoots
+	}
+	return nil
+}
+
+func (x *PeerBoot) GetLastShutdown() *Position {
+	if x != nil {
+		return x.LastShutdown
 	}
 	return nil
 }
@@ -895,6 +904,8 @@ type ReplicaReport struct {
 	SuspectsRollback bool `protobuf:"varint,12,opt,name=suspects_rollback,json=suspectsRollback,proto3" json:"suspects_rollback,omitempty"`
 	// PeerBoot.previous_boots of the recipient's current boot.
 	PreviousBoots []*PeerBoot `protobuf:"bytes,13,rep,name=previous_boots,json=previousBoots,proto3" json:"previous_boots,omitempty"`
+	// PeerBoot.last_shutdown of the recipient's current boot.
+	LastShutdown *Position `protobuf:"bytes,14,opt,name=last_shutdown,json=lastShutdown,proto3" json:"last_shutdown,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
@@ -1022,6 +1033,13 @@ func (x *ReplicaReport) GetSuspectsRollback() bool {
 func (x *ReplicaReport) GetPreviousBoots() []*PeerBoot {
 	if x != nil {
 		return x.PreviousBoots
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetLastShutdown() *Position {
+	if x != nil {
+		return x.LastShutdown
 	}
 	return nil
 }
@@ -1306,12 +1324,13 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"h\n" +
 	"\aWitness\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
-	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"\xa6\x01\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"\xe7\x01\n" +
 	"\bPeerBoot\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12\x1f\n" +
 	"\vis_shutdown\x18\x02 \x01(\bR\n" +
 	"isShutdown\x12A\n" +
-	"\x0eprevious_boots\x18\x03 \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\"y\n" +
+	"\x0eprevious_boots\x18\x03 \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\x12?\n" +
+	"\rlast_shutdown\x18\x04 \x01(\v2\x1a.qcommit.internal.PositionR\flastShutdown\"y\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x17\n" +
@@ -1369,7 +1388,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\"?\n" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\x90\x05\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xd1\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1388,7 +1407,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12(\n" +
 	"\x10is_disk_complete\x18\v \x01(\bR\x0eisDiskComplete\x12+\n" +
 	"\x11suspects_rollback\x18\f \x01(\bR\x10suspectsRollback\x12A\n" +
-	"\x0eprevious_boots\x18\r \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\x12\x1d\n" +
+	"\x0eprevious_boots\x18\r \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\x12?\n" +
+	"\rlast_shutdown\x18\x0e \x01(\v2\x1a.qcommit.internal.PositionR\flastShutdown\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
@@ -1462,23 +1482,25 @@ var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	1,  // 0: qcommit.internal.Witness.position:type_name -> qcommit.internal.Position
 	1,  // 1: qcommit.internal.PeerBoot.position:type_name -> qcommit.internal.Position
 	3,  // 2: qcommit.internal.PeerBoot.previous_boots:type_name -> qcommit.internal.PeerBoot
-	4,  // 3: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
-	5,  // 4: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
-	8,  // 5: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
-	8,  // 6: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
-	9,  // 7: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	5,  // 8: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	1,  // 9: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
-	3,  // 10: qcommit.internal.ReplicaReport.previous_boots:type_name -> qcommit.internal.PeerBoot
-	1,  // 11: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	10, // 12: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	11, // 13: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	12, // 14: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 3: qcommit.internal.PeerBoot.last_shutdown:type_name -> qcommit.internal.Position
+	4,  // 4: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
+	5,  // 5: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
+	8,  // 6: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
+	8,  // 7: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
+	9,  // 8: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	5,  // 9: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	1,  // 10: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
+	3,  // 11: qcommit.internal.ReplicaReport.previous_boots:type_name -> qcommit.internal.PeerBoot
+	1,  // 12: qcommit.internal.ReplicaReport.last_shutdown:type_name -> qcommit.internal.Position
+	1,  // 13: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	10, // 14: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	11, // 15: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	12, // 16: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
