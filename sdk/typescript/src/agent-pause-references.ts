@@ -5,14 +5,27 @@ import type { Fingerprint } from "./agent-fingerprints.js";
 
 const keyPrefix = "qcommit/pause ";
 
-export interface PauseReference {
+interface Pause {
   sessionId: string;
   pauseId: string;
   /** The tool calls that had no result at the pause. */
   callIds: string[];
   /** The input of each run that can have paused. It is empty if one of them is unknown. */
   fingerprints: Fingerprint[];
-  /** The session has stored a result of one of the calls, or a summary of it. */
+  /** All other runs of the context had ended before the pause. */
+  isOnlyRun: boolean;
+}
+
+/** The session has stored a result of a pause's call, or a summary of it. */
+interface Answer {
+  pauseId: string;
+  callId: string;
+}
+
+export interface PauseReference extends Pause {
+  /** The calls without an answer. A run can resume with a decision for only some of its calls. */
+  unansweredIds: string[];
+  /** One of the calls has an answer. */
   isAnswered: boolean;
 }
 
@@ -25,23 +38,29 @@ export function isPauseReference(approvalKey: string): boolean {
   return approvalKey.startsWith(keyPrefix);
 }
 
-export function setPauseReference(runContext: RunContext, { isAnswered, ...identity }: PauseReference): void {
-  const key = keyPrefix + JSON.stringify(identity);
-  (runContext as RestorableContext)._mergeApprovals?.({ [key]: { approved: [], rejected: isAnswered || [] } });
+function addRecord(runContext: RunContext, record: Pause | Answer): void {
+  const key = keyPrefix + JSON.stringify(record);
+  (runContext as RestorableContext)._mergeApprovals?.({ [key]: { approved: [], rejected: [] } });
+}
+
+export function setPauseReference(runContext: RunContext, pause: Pause): void {
+  addRecord(runContext, pause);
 }
 
 /** Returns the references to pauses in `sessionId`, oldest first. */
 export function getPauseReferences(runContext: RunContext, sessionId: string): PauseReference[] {
-  return Object.entries(runContext.toJSON().approvals).flatMap(([key, { rejected }]) => {
-    if (!isPauseReference(key)) return [];
-    const identity = JSON.parse(key.slice(keyPrefix.length)) as Omit<PauseReference, "isAnswered">;
-    return identity.sessionId === sessionId ? { ...identity, isAnswered: rejected === true } : [];
+  const keys = Object.keys(runContext.toJSON().approvals).filter(isPauseReference);
+  const records = keys.map((key) => JSON.parse(key.slice(keyPrefix.length)) as Pause | Answer);
+  const answerKeys = new Set(records.flatMap((record) => ("callId" in record ? record.pauseId + record.callId : [])));
+  return records.flatMap((record) => {
+    if ("callId" in record || record.sessionId !== sessionId) return [];
+    const unansweredIds = record.callIds.filter((callId) => !answerKeys.has(record.pauseId + callId));
+    return { ...record, unansweredIds, isAnswered: unansweredIds.length < record.callIds.length };
   });
 }
 
 export function markPausesAnswered(runContext: RunContext, sessionId: string, callIds: Set<string | undefined>): void {
-  for (const reference of getPauseReferences(runContext, sessionId)) {
-    const isAnswered = reference.callIds.some((callId) => callIds.has(callId));
-    if (isAnswered) setPauseReference(runContext, { ...reference, isAnswered });
+  for (const { pauseId, unansweredIds } of getPauseReferences(runContext, sessionId)) {
+    for (const callId of unansweredIds) if (callIds.has(callId)) addRecord(runContext, { pauseId, callId });
   }
 }

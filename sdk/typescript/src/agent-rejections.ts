@@ -15,11 +15,27 @@ function getRejectedIds(runContext: RunContext): string[] {
 /** Tracks the runs and rejections of one `RunContext` in one session, across session objects. */
 export class RejectionTracker {
   runCount = 0;
+  /** The runs that have stored no final reply. A failed run is indistinguishable from a pause that stores nothing. */
+  unfinishedRunCount = 0;
   /** The pauses whose runs have stored a result, and are not known to have ended. */
   readonly activePauseIds = new Set<string>();
   readonly #answeredIds = new Set<string>();
 
   constructor(private readonly runContext: RunContext) {}
+
+  addToRunCounts(difference: number): void {
+    this.runCount += difference;
+    this.unfinishedRunCount += difference;
+  }
+
+  /** After the final reply of the last unfinished run, no rejection can belong to a later call. */
+  recordFinalReply(hasUnansweredPause: boolean): void {
+    // The run of a restored context has no read, and so was not counted.
+    this.unfinishedRunCount = Math.max(0, this.unfinishedRunCount - 1);
+    if (this.unfinishedRunCount > 0 || hasUnansweredPause) return;
+    this.markAnswered(getDecidedIds(this.runContext));
+    this.activePauseIds.clear();
+  }
 
   markAnswered(callIds: Set<string | undefined>): void {
     for (const callId of getRejectedIds(this.runContext)) {
@@ -27,7 +43,7 @@ export class RejectionTracker {
     }
   }
 
-  /** Returns the rejected calls that neither a stored result nor a compaction by the only run has followed. */
+  /** Returns the rejected calls that no stored result, compaction by the only run or end of all runs has followed. */
   findUnansweredIds(): string[] {
     return getRejectedIds(this.runContext).filter((callId) => !this.#answeredIds.has(callId));
   }

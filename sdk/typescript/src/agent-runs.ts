@@ -146,19 +146,43 @@ export class ContextRuns {
     return fingerprints.length > maxRunCount ? [] : fingerprints;
   }
 
+  /**
+   * A rejection inside an agent tool has the ID of the inner call, which is in no pause. If only one pause can enclose
+   * such a rejection, this returns the IDs of its calls.
+   */
+  findEnclosingCallIds(runContext: RunContext): string[] {
+    const references = getPauseReferences(runContext, this.sessionId);
+    const { unfinishedRunCount, activePauseIds } = getRejectionTracker(runContext, this.sessionId);
+    if (unfinishedRunCount > 1 || this.#findCallers().length > 0 || !this.#hasUnreferencedRejection(runContext))
+      return [];
+    const [pause, otherPause] = references.filter(
+      ({ isAnswered, pauseId }) => !isAnswered || activePauseIds.has(pauseId),
+    );
+    return pause?.isOnlyRun && !otherPause ? pause.callIds : [];
+  }
+
+  #hasUnreferencedRejection(runContext: RunContext): boolean {
+    const referencedIds = getPauseReferences(runContext, this.sessionId).flatMap(({ callIds }) => callIds);
+    const rejectedIds = getRejectionTracker(runContext, this.sessionId).findUnansweredIds();
+    return rejectedIds.some((callId) => !referencedIds.includes(callId));
+  }
+
   #findInputs(runContext: RunContext, getPendingIds: () => string[]): Inputs {
     const callers = this.#findCallers();
     const sources = callers.flatMap(({ source }) => source ?? []);
-    const decidedIds = getDecidedIds(runContext);
+    const enclosingIds = this.findEnclosingCallIds(runContext);
+    const decidedIds = new Set([...getDecidedIds(runContext), ...enclosingIds]);
     const { readId = 0, decisionCount = 0 } = callers[0] ?? {};
     const references = getPauseReferences(runContext, this.sessionId);
     const rejections = getRejectionTracker(runContext, this.sessionId);
     const { activePauseIds } = rejections;
-    const rejectedIds = rejections.findUnansweredIds();
+    const rejectedIds = [...rejections.findUnansweredIds(), ...enclosingIds];
+    const isRejectionUnreferenced = enclosingIds.length === 0 && this.#hasUnreferencedRejection(runContext);
     const hasRejectedPause = this.#findUnansweredPauseIds(runContext, rejectedIds).length > 0;
     const inheritedRuns = this.#findInheritedRuns();
     const mayBeActivePause = activePauseIds.size > 0 && !inheritedRuns;
-    const inputs: Inputs = { sources, hasUnknownInput: rejections.runCount > 1 && rejectedIds.length > 0 };
+    const inputs: Inputs = { sources, hasUnknownInput: rejections.unfinishedRunCount > 1 && rejectedIds.length > 0 };
+    if (rejections.runCount > 1 && isRejectionUnreferenced) inputs.hasUnknownInput = true;
     if (inheritedRuns?.[0]?.isSourceDiscarded) inputs.hasUnknownInput = true;
     // A resumed run has no read, so it can inherit that of a failed run with the same context.
     const hasNewDecision = decidedIds.size > (this.#resumption ? 0 : decisionCount);
@@ -170,9 +194,8 @@ export class ContextRuns {
     for (const { isAnswered, callIds } of references) if (isAnswered) for (const id of callIds) decidedIds.add(id);
     inputs.resumedSource = new ResumedSource({ references, decidedIds, unansweredIds, activePauseIds, addedMessages });
     // The references belong to other runs if the caller's decision has none.
-    const referencedIds = references.flatMap(({ callIds }) => callIds);
-    const isRejectionUnreferenced = !hasRejectedPause && rejectedIds.some((id) => !referencedIds.includes(id));
-    if (mayBeResumed && (this.#resumption?.lacksPause || isRejectionUnreferenced)) inputs.hasUnknownInput = true;
+    const lacksRejectedPause = !hasRejectedPause && isRejectionUnreferenced;
+    if (mayBeResumed && (this.#resumption?.lacksPause || lacksRejectedPause)) inputs.hasUnknownInput = true;
     return inputs;
   }
 
@@ -185,7 +208,7 @@ export class ContextRuns {
 
   #findUnansweredPauseIds(runContext: RunContext, callIds: (string | undefined)[]): string[] {
     return getPauseReferences(runContext, this.sessionId)
-      .filter((reference) => !reference.isAnswered && reference.callIds.some((callId) => callIds.includes(callId)))
+      .filter(({ unansweredIds }) => unansweredIds.some((callId) => callIds.includes(callId)))
       .map(({ pauseId }) => pauseId);
   }
 
@@ -231,7 +254,7 @@ export class RunTracker {
     const read = { run, runs: this.getRuns(runContext) };
     for (const key of [items, ...items]) this.#reads.set(key, read);
     this.#unusedRead = read;
-    if (read.runs.rejections) read.runs.rejections.runCount++;
+    read.runs.rejections?.addToRunCounts(1);
     // An empty read is never confirmed. It may be the application's own, so it must not rule out a resumed run.
     if (!runContext && items.length === 0) run.readId = 0;
     if (runContext || items.length === 0) read.runs.addRun(run);
@@ -245,7 +268,7 @@ export class RunTracker {
   discardRead(items: AgentInputItem[]): void {
     const read = this.#takeRead(items);
     read?.runs.removeRun(read.run);
-    if (read?.runs.rejections) read.runs.rejections.runCount--;
+    read?.runs.rejections?.addToRunCounts(-1);
   }
 
   #takeRead(key: object): Read | undefined {

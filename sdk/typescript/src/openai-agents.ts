@@ -12,7 +12,7 @@ import { CompactionSource } from "./agent-compaction.js";
 import { createFingerprint, extendFingerprint, type Fingerprint } from "./agent-fingerprints.js";
 import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
-import { markPausesAnswered, setPauseReference } from "./agent-pause-references.js";
+import { getPauseReferences, markPausesAnswered, setPauseReference } from "./agent-pause-references.js";
 import { getDecidedIds } from "./agent-pauses.js";
 import { getRejectionTracker } from "./agent-rejections.js";
 import { RunTracker, startRead } from "./agent-runs.js";
@@ -120,7 +120,9 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       await this.#store.writeMessages(messages, { kind: "append" });
       directSource?.recordWrite([], messages);
       recordItems();
-      if (runContext) this.#markAnswered(runContext, new Set(items.map(getResultId)));
+      if (!runContext) return;
+      this.#markAnswered(runContext, new Set(items.map(getResultId)));
+      this.#registerFinalReply(items, runContext);
     });
   }
 
@@ -157,7 +159,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
    * Replaces the items that the run has read or added with `items`, which summarize them. The items that others have
    * added since follow the compaction item. Without `runContext`, it replaces those of this object's last read.
    * It throws `HistoryChangedError` if summarized items have been removed, as by a deletion during the run.
-   * If the run's input is unknown, it removes nothing, and appends only the items after the compaction item.
+   * It also throws that if the run's input is unknown. The session is then unchanged.
    */
   async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const messages = encodeItems(items);
@@ -165,20 +167,28 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     const outcome = await this.#runWrite(() =>
       retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext)),
     );
+    const runs = this.#tracker.getRuns(runContext);
     if (runContext) {
-      const decidedIds = getDecidedIds(runContext);
+      const decidedIds = new Set([...getDecidedIds(runContext), ...runs.findEnclosingCallIds(runContext)]);
       if (outcome === "replaced") markPausesAnswered(runContext, this.#sessionId, decidedIds);
       const rejections = getRejectionTracker(runContext, this.#sessionId);
       // The compaction of one of several runs does not show that a rejected one has resumed.
-      if (rejections.runCount <= 1) rejections.markAnswered(decidedIds);
+      if (rejections.unfinishedRunCount <= 1) rejections.markAnswered(decidedIds);
       rejections.activePauseIds.clear();
-      const sources = outcome === "replaced" ? [new CompactionSource([])] : [];
-      this.#registerPause(items, messages, runContext, () => sources.map(createFingerprint));
+      if (outcome === "replaced") {
+        this.#registerPause(items, messages, runContext, () => [createFingerprint(new CompactionSource([]))]);
+        this.#registerFinalReply(items, runContext);
+      }
     }
-    const runs = this.#tracker.getRuns(runContext);
     runs.resetSources(outcome === "replaced");
     runs.prepareAppend(items, messages, runContext)();
-    if (outcome !== "refused") return;
+    if (outcome === "replaced") return;
+    if (outcome === "unknown") {
+      throw new HistoryChangedError(
+        `session ${JSON.stringify(this.#sessionId)}: the compaction was not stored, because its run's input is unknown ` +
+          "or another run has compacted it; start a new run with a new RunContext",
+      );
+    }
     throw new HistoryChangedError(
       `session ${JSON.stringify(this.#sessionId)} was deleted, truncated or compacted after the read of the compacted history`,
     );
@@ -212,8 +222,16 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       pauseId: randomUUID(),
       callIds,
       fingerprints,
-      isAnswered: false,
+      isOnlyRun: getRejectionTracker(runContext, this.#sessionId).unfinishedRunCount <= 1,
     });
+  }
+
+  /** Records the end of a run if `items` end with a reply and have no pending call. */
+  #registerFinalReply(items: AgentInputItem[], runContext: RunContext): void {
+    const lastItem = items.at(-1);
+    if (!lastItem || !("role" in lastItem) || lastItem.role !== "assistant" || findPendingIds(items).length > 0) return;
+    const hasUnansweredPause = getPauseReferences(runContext, this.#sessionId).some(({ isAnswered }) => !isAnswered);
+    getRejectionTracker(runContext, this.#sessionId).recordFinalReply(hasUnansweredPause);
   }
 
   #markAnswered(runContext: RunContext, callIds: Set<string | undefined>): void {
@@ -225,21 +243,15 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     items: AgentInputItem[],
     replacement: Message[],
     runContext: RunContext | undefined,
-  ): Promise<"replaced" | "appended" | "refused"> {
+  ): Promise<"replaced" | "unknown" | "refused"> {
     const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
     const history = await this.#store.readHistory();
     const concurrentMessages = runContext
       ? this.#tracker.getRuns(runContext).findConcurrentMessages(history, runContext)
       : (this.#directSource ?? CompactionSource.fromLastItem(history)).findConcurrentMessages(history);
     if (!concurrentMessages) return "refused";
-    if (concurrentMessages === "unknown") {
-      await this.#store.updateHistory(history, [...history.messages, ...replacement.slice(summaryCount)]);
-      process.emitWarning(
-        `session ${JSON.stringify(this.#sessionId)}: omitted a compaction item, because its run's input is unknown`,
-        "QcommitWarning",
-      );
-      return "appended";
-    }
+    // Only the summary has the run's unstored items, so the run must not succeed without it.
+    if (concurrentMessages === "unknown") return "unknown";
     // The runner omits everything before the last compaction item from a model's input, so only one can be stored.
     if (concurrentMessages.some((message) => decodeItem(message)?.type === "compaction")) return "refused";
     const messages = [...replacement.slice(0, summaryCount), ...concurrentMessages, ...replacement.slice(summaryCount)];

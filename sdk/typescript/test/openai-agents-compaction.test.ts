@@ -107,6 +107,8 @@ interface ApprovalOptions {
   beforePause?: () => unknown;
   duringPause?: () => unknown;
   alwaysReject?: boolean;
+  /** The number of calls that are decided before each resumption. */
+  decisionCount?: number;
 }
 
 const parameters = { type: "object" as const, properties: {}, required: [], additionalProperties: false as const };
@@ -125,7 +127,7 @@ async function runWithApproval(sessionId: string, options: ApprovalOptions) {
   do {
     await options.duringPause?.();
     const state = await RunState.fromString<undefined, typeof agent>(agent, result.state.toString());
-    for (const interruption of state.getInterruptions()) {
+    for (const interruption of state.getInterruptions().slice(0, options.decisionCount)) {
       if (alwaysReject) state.reject(interruption, { alwaysReject });
       else state.approve(interruption);
     }
@@ -217,6 +219,10 @@ test.each<[string, ApprovalOptions]>([
   ["text that follows the call", { outputs: [[createCall("pay"), assistantMessage("wait")]] }],
   ["a permanent rejection", { outputs: [[createCall("pay")], [createCall("search")]], alwaysReject: true }],
   ["two pauses", { outputs: [[createCall("pay")], [{ ...createCall("pay"), callId: "second" }]] }],
+  [
+    "separate approvals",
+    { outputs: [[createCall("pay"), { ...createCall("pay"), callId: "second" }]], decisionCount: 1 },
+  ],
   ["a hosted MCP approval", { outputs: [[mcpRequest]] }],
 ])("compacts a resumed run after %s", async (_, options) => {
   const { session } = await createSessions();
@@ -337,15 +343,16 @@ test("does not attribute a compaction to a run that compacted and paused meanwhi
     const { state } = await runner.run(agent, "other question", { session, context });
     for (const interruption of state.getInterruptions()) state.approve(interruption);
   });
-  await runTurn(session, false, pauseOtherRun, context);
+  await expect(runTurn(session, false, pauseOtherRun, context)).rejects.toThrow(HistoryChangedError);
   expect(await session.getItems()).toContainEqual(otherSummary);
 });
 
-test("omits the summary of a run whose pending call the runner did not store", async () => {
+test("refuses the summary of a run whose pending call the runner did not store", async () => {
   const { session } = await createSessions();
-  await runWithApproval(await session.getSessionId(), { outputs: [[createCall("pay"), otherSummary]] });
+  const run = runWithApproval(await session.getSessionId(), { outputs: [[createCall("pay"), otherSummary]] });
+  await expect(run).rejects.toThrow("its run's input is unknown");
   const result = expect.objectContaining({ type: "function_call_result" }) as unknown;
-  expect(await session.getItems()).toEqual([otherSummary, result, reply]);
+  expect(await session.getItems()).toEqual([otherSummary, result]);
 });
 
 describe.each<[string, AgentOutputItem[]]>([
@@ -367,9 +374,10 @@ describe.each<[string, AgentOutputItem[]]>([
     for (const { state } of [otherRun, pausedRun]) {
       for (const interruption of state.getInterruptions()) state[rejects ? "reject" : "approve"](interruption);
     }
-    await runner.run(agent, pausedRun.state, { session }).catch((error: unknown) => {
-      if (!deletes || !(error instanceof HistoryChangedError)) throw error;
-    });
+    const run = runner.run(agent, pausedRun.state, { session });
+    const isRefused = deletes || otherOutput.includes(otherSummary) || (sharesContext && rejects);
+    if (isRefused) await expect(run).rejects.toThrow(HistoryChangedError);
+    else expect(await run.then(() => session.getItems())).toContainEqual(summary);
     const items = await session.getItems();
     expect(items).toContainEqual(otherOutput.includes(otherSummary) ? otherSummary : user("other question"));
     if (deletes) expect(items).not.toContainEqual(summary);
@@ -417,9 +425,7 @@ describe.each(["stored", "unstored", "summarized"])(
         for (const interruption of result.interruptions) result.state.reject(interruption);
       }
       for (const interruption of state.getInterruptions()) state.reject(interruption);
-      await runner.run(agent, state, { session }).catch((error: unknown) => {
-        if (!deletes || !(error instanceof HistoryChangedError)) throw error;
-      });
+      await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
       const items = await otherSession.getItems();
       expect(items).toContainEqual(user("cancel"));
       if (deletes) expect(items).not.toContainEqual(summary);
@@ -436,10 +442,10 @@ test("tracks a rejection beyond the compaction of another run with its RunContex
   const { state } = await runner.run(agent, "question", { session, context });
   for (const interruption of state.getInterruptions()) state.reject(interruption);
   await session.clearSession();
-  await runner.run(createAgent([[otherSummary, assistantMessage("other reply")]]), "other", { session, context });
+  await expect(runTurn(session, false, undefined, context)).rejects.toThrow(HistoryChangedError);
   await failTurn(session, context);
-  await runner.run(agent, state, { session });
-  expect(await session.getItems()).toEqual([reply, reply]);
+  await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
+  expect(await session.getItems()).toEqual([]);
 });
 
 test.each(["approve", "reject"] as const)("does not use the pause of a finished run after %s", async (decision) => {
@@ -458,6 +464,23 @@ test.each(["approve", "reject"] as const)("does not use the pause of a finished 
     state = await RunState.fromStringWithContext(agent, state.toString(), context, { contextStrategy: "replace" });
   }
   for (const interruption of state.getInterruptions()) state[decision](interruption);
-  await runner.run(agent, state, { session });
+  await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
   expect(await session.getItems()).toContainEqual(user("other question"));
+});
+
+describe.each(["pay", "nested"])("sequential runs with one RunContext and a rejection in the tool %s", (toolName) => {
+  test.each([false, true])("store each summary, with a compaction by the rejected run %s", async (compacts) => {
+    const [{ session }, context] = [await createSessions(), new RunContext()];
+    await runner.run(createAgent([[assistantMessage("reply")]]), "first question", { session, context });
+    const innerAgent = createAgent([[createCall("pay")], [assistantMessage("not paid")]], approvalTools);
+    const agentTool = innerAgent.clone({ name: "inner" }).asTool({ toolName: "nested", toolDescription: "nested" });
+    const finalOutput = [...(compacts ? [otherSummary] : []), assistantMessage("not paid")];
+    const agent = createAgent([[createCall(toolName)], finalOutput], [...approvalTools, agentTool]);
+    const { state } = await runner.run(agent, "second question", { session, context });
+    for (const interruption of state.getInterruptions()) state.reject(interruption);
+    await runner.run(agent, state, { session });
+    if (compacts) expect(await session.getItems()).toEqual([otherSummary, reply]);
+    await runTurn(session, false, undefined, context);
+    expect(await session.getItems()).toEqual([summary, reply]);
+  });
 });

@@ -8,7 +8,6 @@ const payTool = tool({ name: "pay", description: "pay", parameters, needsApprova
 export const getVariant = (...names) =>
   process.argv.includes("--variant") ? process.argv[process.argv.indexOf("--variant") + 1] : names[0];
 export const createCall = (callId) => ({ type: "function_call", callId, name: "pay", arguments: "{}" });
-export const createNestedCall = (callId) => ({ ...createCall(callId), name: "delegate", arguments: '{"input":"pay"}' });
 export const createSummary = (text) => ({ type: "compaction", encrypted_content: text });
 export const createReply = (text) => ({
   type: "message",
@@ -22,15 +21,10 @@ export const formatItems = (items) =>
       item.encrypted_content ?? (item.callId ? `${item.type}:${item.callId}` : (item.content[0].text ?? item.content)),
   );
 
-/** The model returns `outputs` in order. The tool `delegate` is an agent that calls `pay`, which needs an approval. */
+/** The model returns `outputs` in order. The tool `pay` needs an approval. */
 export function createAgent(outputs) {
   const createModel = (queue) => ({ getResponse: async () => ({ usage: new Usage(), output: queue.shift() }) });
-  const model = createModel([[createCall("inner-call")], [createReply("paid")]]);
-  const delegate = new Agent({ name: "inner", model, tools: [payTool] }).asTool({
-    toolName: "delegate",
-    toolDescription: "pay",
-  });
-  return new Agent({ name: "assistant", model: createModel(outputs), tools: [payTool, delegate] });
+  return new Agent({ name: "assistant", model: createModel(outputs), tools: [payTool] });
 }
 
 export function decideCalls(state, decision) {

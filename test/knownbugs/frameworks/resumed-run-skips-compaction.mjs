@@ -56,7 +56,9 @@ const cases = {
 };
 
 async function collectLabels(runCase, createSession) {
-  await runCase(createSession);
+  await runCase(createSession).catch((error) => {
+    if (error.code !== "history_changed") throw error;
+  });
   return (await createSession().getItems()).map((item) => item.encrypted_content ?? item.role ?? item.type);
 }
 
