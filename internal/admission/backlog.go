@@ -30,8 +30,8 @@ func (b Backlog) isGrowing(drainRate float64) bool {
 }
 
 // BacklogLimiter bounds the time in which one partition's backlog drains, which is how long a removal waits for its
-// flush. Only advancing uploads start the throttling, and only if they are slower than the commits: neither an outage
-// nor the drain after it does. The zero value is valid. It is not safe for concurrent use.
+// flush. Only advancing uploads start the throttling, and only if they are slower than the commits: an outage does
+// not, but a slow drain after it can. The zero value is valid. It is not safe for concurrent use.
 type BacklogLimiter struct {
 	tokenBucket
 	drain    drainEstimator

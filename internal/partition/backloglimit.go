@@ -35,8 +35,12 @@ func (u *uploader) recordProgress(addedSize, objectSize int, memtableSize int64)
 
 // needsEarlySeal reports whether an active memtable of age must not grow, because its upload alone would keep the
 // backlog above the target drain time. An outage has no progress, so its memtables reach their full size.
-func (u *uploader) needsEarlySeal(age time.Duration) bool {
+// splitDelay postpones the seal, except during throttling, whose measurement a split would restart.
+func (u *uploader) needsEarlySeal(age, splitDelay time.Duration) bool {
 	m := u.partition.manager
+	if !u.limiter.IsThrottling(m.host.Now()) {
+		age -= splitDelay
+	}
 	return u.limiter.HasRecentProgress(m.host.Now()) &&
 		age >= max(m.getFlushInterval(), m.getTargetDrainTime()/maxUploadCount)
 }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -10,13 +11,26 @@ import (
 func TestSlowStoreSealsMemtablesEarly(t *testing.T) {
 	settings := clustersettings.NewCurrent(clustersettings.GetDefaults())
 	manager := &Manager{host: &replication.Host{}, options: Options{Settings: settings}}
-	u := uploader{flushTerm: flushTerm{partition: &partition{manager: manager}}}
+	f := &flusher{}
+	u, s := &f.uploader, &f.splitter
+	u.partition = &partition{manager: manager, flusher: f}
+	s.partition = u.partition
 	maxAge := manager.getTargetDrainTime() / maxUploadCount
-	if u.needsEarlySeal(maxAge) {
+	if u.needsEarlySeal(maxAge, 0) {
 		t.Errorf("needsEarlySeal(%v) is true without upload progress, expected false", maxAge)
 	}
 	u.limiter.ExtendStallTime(manager.host.Now())
-	if u.needsEarlySeal(maxAge-1) || !u.needsEarlySeal(maxAge) {
+	if u.needsEarlySeal(maxAge-1, 0) || !u.needsEarlySeal(maxAge, 0) {
 		t.Errorf("needsEarlySeal does not become true at the age %v with upload progress", maxAge)
+	}
+	if u.needsEarlySeal(maxAge, maxSplitDelay) || !u.needsEarlySeal(maxAge+maxSplitDelay, maxSplitDelay) {
+		t.Errorf("a requested split does not postpone the early seal by %v", maxSplitDelay)
+	}
+	for age, expected := range map[time.Duration]bool{maxAge - 1: true, maxAge: false} {
+		active := &memtable{}
+		active.size, active.firstWriteAt = maxSplitCopySize+1, manager.host.Now()-age
+		if actual := s.shouldFlushAgain(active); actual != expected {
+			t.Errorf("shouldFlushAgain is %t at the age %v, expected %t", actual, age, expected)
+		}
 	}
 }

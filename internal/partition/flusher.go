@@ -175,7 +175,7 @@ func (f *flusher) needsSeal() bool {
 	age, splitDelay := m.host.Now()-active.firstWriteAt, f.splitter.getSealDelay()
 	hasWaiter := f.requests.hasWaiterAfter(active.startIndex) && age >= splitDelay
 	isUnderPressure := p.getMemtableCount() == 1 && m.isBufferUnderPressure(p.group)
-	return f.uploader.needsEarlySeal(age) || f.sealer.isDue(sealConditions{
+	return f.uploader.needsEarlySeal(age, splitDelay) || f.sealer.isDue(sealConditions{
 		size: active.size, sizeLimit: m.getMemtableSize(),
 		age: age, ageLimit: m.getFlushInterval() + splitDelay,
 		isRequested: hasWaiter || isUnderPressure || f.splitter.requestedAt > active.firstWriteAt,

@@ -62,7 +62,7 @@ func (s *splitter) proposeSplit(hasPendingSeal bool) {
 	if s.shouldDelaySplit() {
 		return
 	}
-	if active.size > maxSplitCopySize && s.retryCount < maxSplitRetryCount {
+	if s.shouldFlushAgain(active) {
 		s.requestedAt = p.manager.host.Now()
 		s.retryCount++
 		return
@@ -71,6 +71,14 @@ func (s *splitter) proposeSplit(hasPendingSeal bool) {
 	s.proposeMessage(logentry.Split, &rpb.Membership{Members: membership.Members})
 	left, _ := format.SplitManifest(p.manifest, p.manifest.LogIndex)
 	p.writer.lastHash = left.LastHash
+}
+
+// shouldFlushAgain is false if the last flush has postponed the early seal of active: the next one would take as long,
+// and its backlog could start the throttling.
+func (s *splitter) shouldFlushAgain(active *memtable) bool {
+	p := s.partition
+	return active.size > maxSplitCopySize && s.retryCount < maxSplitRetryCount &&
+		!p.flusher.uploader.needsEarlySeal(p.manager.host.Now()-active.firstWriteAt, 0)
 }
 
 // shouldDelaySplit reports whether a split, which restarts all maintenance, could make an erasure miss
