@@ -28,11 +28,13 @@ func (s *stream) getFirstSendTime(age *pb.WriteAge, now time.Time, frameSize int
 		return time.Time{}, nil
 	}
 	transitTime := s.getTransitTime(age, now)
-	// transitTime includes the transfer of the frame, of which each chunk may take StallTimeout.
-	if transitTime > s.server.options.StallTimeout*time.Duration(1+frameSize/transferChunkSize) {
+	// delay has no allowance for drift, which grows without a bound. A new connection resets the drift.
+	delay := now.Sub(s.handshakeTime) - time.Duration(min(age.ConnectionMs, maxAgeMilliseconds))*time.Millisecond
+	// delay includes the transfer of the frame, of which each chunk may take StallTimeout.
+	if delay > s.server.options.StallTimeout*time.Duration(1+frameSize/transferChunkSize) {
 		// If the client's clock stood still, as in a suspended machine, every later request appears late too.
 		err := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the request was in transit for %v, so the connection ends", transitTime.Round(time.Millisecond))
+			"the request was in transit for %v, so the connection ends", delay.Round(time.Millisecond))
 		s.outbox.finish(err)
 		s.cancelQueries()
 		return time.Time{}, err

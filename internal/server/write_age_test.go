@@ -20,7 +20,8 @@ func TestFirstSendTimeIncludesTransitAndToleratesDrift(t *testing.T) {
 	}{
 		{connectionAge: time.Second, ageAtSend: time.Second, callMs: 700, expectedAge: 700 * time.Millisecond},
 		{connectionAge: 10 * time.Second, ageAtSend: 4 * time.Second, callMs: 10, expectedAge: 6 * time.Second},
-		{connectionAge: 100 * day, ageAtSend: 100*day - 15*time.Minute},
+		{connectionAge: 100 * day, ageAtSend: 100*day - 15*time.Second},
+		{connectionAge: 100 * day, ageAtSend: 100*day - 15*time.Minute, endsConnection: true},
 		{callMs: math.MaxUint64, expectedAge: maxAgeMilliseconds * time.Millisecond},
 		{connectionAge: time.Minute, callMs: 60, frameSize: 12 << 20, expectedAge: time.Minute},
 		{connectionAge: time.Hour, ageAtSend: time.Minute, endsConnection: true},
