@@ -50,6 +50,9 @@ func DeletePage(
 	o := operation{cluster: cluster, isDryRun: request.DryRun}
 	if request.Cursor != "" {
 		o.cursor, err = parseCursor(request.Cursor, request.Prefix, clusterID)
+		if err == nil && o.clusterID == 0 {
+			err = o.checkVersionContinuity(ctx, request.Prefix)
+		}
 	} else {
 		o.prefixHash, o.nonce, o.clusterID = backend.HashSessionID(request.Prefix), rand.Uint64(), clusterID
 		o.start, err = cluster.FetchVersionBounds(ctx, request.Prefix)
@@ -68,6 +71,27 @@ func DeletePage(
 	}
 	deletes.Wait()
 	return o.summarizeResults(page, results)
+}
+
+// checkVersionContinuity refuses a cursor without a cluster ID if a version counter has decreased or jumped since
+// its start. A restore adds at least 2^40 to the counters of the restored state.
+func (o operation) checkVersionContinuity(ctx context.Context, prefix string) error {
+	const maxVersionAdvance = 1 << 39
+	current, err := o.cluster.FetchVersionBounds(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	for _, start := range o.start {
+		for len(current) > 0 && current[0].LastHash < start.LastHash {
+			current = current[1:]
+		}
+		if len(current) == 0 || current[0].NextVersion < start.NextVersion ||
+			current[0].NextVersion-start.NextVersion > maxVersionAdvance {
+			return backend.NewInvalidArgumentError("cursor has version %d, which is from another cluster or from "+
+				"before a restore or recovery; start a new operation without a cursor", start.NextVersion)
+		}
+	}
+	return nil
 }
 
 // deleteEarlierSession deletes session if its history began before the operation.

@@ -168,3 +168,30 @@ func TestCursorOfAnotherClusterIsRefused(t *testing.T) {
 		t.Errorf("error = %v, sessions = %v; expected invalid_argument and no effect", err, c.sessions)
 	}
 }
+
+func TestCursorWithoutClusterIDIsRefusedOnlyAfterVersionJump(t *testing.T) {
+	for nextVersion, isValid := range map[uint64]bool{
+		startVersion + 1: true, startVersion + 1e9: true, startVersion: false, 1 << 40: false,
+	} {
+		c := &memoryCluster{sessions: map[string][]uint64{"s1": {1}}}
+		count, err := DeletePage(t.Context(), c, 0, &pb.DeletePrefixRequest{Prefix: "s", DryRun: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		request := &pb.DeletePrefixRequest{Prefix: "s", Cursor: count.StartCursor}
+		_, err = DeletePage(t.Context(), advancedCluster{c, nextVersion}, testClusterID, request)
+		isRefused := backend.ConvertError(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+		if isRefused == isValid || (len(c.sessions) == 0) != isValid {
+			t.Errorf("next version %d: error = %v, sessions = %v", nextVersion, err, c.sessions)
+		}
+	}
+}
+
+type advancedCluster struct {
+	*memoryCluster
+	nextVersion uint64
+}
+
+func (c advancedCluster) FetchVersionBounds(context.Context, string) (backend.VersionBounds, error) {
+	return backend.VersionBounds{{LastHash: 1<<64 - 1, NextVersion: c.nextVersion}}, nil
+}
