@@ -9,3 +9,4 @@
 - **Cost:** This one decision compares IDs, because an oldest-first copy of a pruned thread also has unknown parents. A thread
   whose branches come from workers with unequal clocks must be copied oldest first.
 - **Test:** `langgraph-copies.test.ts` and `test_langgraph_copies.py`: copies a forked thread.
+- **Replaced:** The comparison of IDs [broke oldest-first copies](bug-oldest-first-copy-keeps-older-state.md).

@@ -2,7 +2,7 @@
 import type { Checkpoint, CheckpointMetadata } from "@langchain/langgraph-checkpoint";
 import { findTruncatedChannel, getDeltaChannels, getWrittenChannels } from "./langgraph-deltas.js";
 import type { Dependency } from "./langgraph-guard.js";
-import type { CheckpointOrder, ThreadLog } from "./langgraph-log.js";
+import type { ThreadLog } from "./langgraph-log.js";
 import { getEnclosingIds, type ThreadReader } from "./langgraph-reader.js";
 import type { GraphRun } from "./langgraph-run.js";
 
@@ -20,20 +20,13 @@ export interface NewCheckpoint {
  * A `put` outside a run that has all its values can precede its parent, as in the copy of a listing. An update with
  * a `step` of 0 or less cannot, because LangGraph gives that to the update of a checkpoint that it did not find.
  */
-function canPrecedeParent({ belongsToRun, inheritedVersions, metadata }: NewCheckpoint): boolean {
-  return !belongsToRun && inheritedVersions.length === 0 && (metadata.source !== "update" || metadata.step > 0);
+function canPrecedeParent(child: NewCheckpoint): boolean {
+  return mayBeCopy(child) && (child.metadata.source !== "update" || child.metadata.step > 0);
 }
 
-/**
- * In a newest-first copy, the last checkpoint of an abandoned branch has no stored child that orders it, so it names a
- * successor. Only its ID distinguishes it from a newer checkpoint whose parent the original thread has pruned.
- */
-export function createCopyOrder(log: ThreadLog, child: NewCheckpoint): CheckpointOrder {
-  const [{ namespace, parentId }, checkpointId] = [child, child.checkpoint.id];
-  const precedesParent = parentId !== undefined && !log.isKnown({ namespace, checkpointId: parentId });
-  if (!canPrecedeParent(child) || !precedesParent || log.isReferenced({ namespace, checkpointId })) return {};
-  if (checkpointId > (log.latestCheckpoints.get(namespace)?.checkpointId ?? "")) return {};
-  return { successorId: log.findCheckpoints(namespace, undefined).at(-1)?.checkpointId };
+/** Reports whether this is a `put` outside a run that has all its values. */
+export function mayBeCopy({ belongsToRun, inheritedVersions }: NewCheckpoint): boolean {
+  return !belongsToRun && inheritedVersions.length === 0;
 }
 
 export function hasInheritedValues(log: ThreadLog, { namespace, inheritedVersions }: NewCheckpoint): boolean {

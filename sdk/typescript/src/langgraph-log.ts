@@ -2,13 +2,12 @@
 import { type ChannelVersions, compareWritesSortKeys, writesSortKey } from "@langchain/langgraph-checkpoint";
 import type { SessionState } from "./cached-session.js";
 import { ChunkIndex, type ChunksRecord, formatVersion, type StoredValue } from "./langgraph-chunks.js";
+import { CopyOrder, sequenceDenominator } from "./langgraph-copies.js";
 import type { ThreadOwner } from "./langgraph-owner.js";
 import type { Version1Record } from "./langgraph-version1.js";
 
 /** Bounds `prunedIds`. A run that continues from a checkpoint beyond this count fails as after a deletion. */
 const maxPrunedIdCount = 1000;
-/** Exceeds the record count of a log in memory, and divides exactly. */
-const sequenceDenominator = 2 ** 26;
 
 export interface CheckpointKey {
   namespace: string;
@@ -45,6 +44,10 @@ export interface CheckpointRecord extends CheckpointOrder {
   namespace: string;
   checkpointId: string;
   parentId?: string;
+  /** It was stored outside a run, with all its values. */
+  mayBeCopy?: true;
+  /** The namespace and ID of the next newer checkpoint in the listing that it came from. Empty for the first one. */
+  listedAfter?: string[];
   /** The checkpoint without its channel values. */
   checkpoint: StoredValue;
   metadata: StoredValue;
@@ -101,9 +104,11 @@ export class ThreadLog implements SessionState {
   readonly #records = new Map<number, ThreadRecord>();
   /**
    * The sequence numbers of the checkpoints and their parents. Checkpoint IDs come from the workers' clocks, so they
-   * define no order. A parent that is stored after its child, as by a copy of a listing, has a negative number.
+   * define no order. A parent that is stored after its child has a negative number, or one from `#copyOrder`.
    */
   readonly #sequenceNumbers = new Map<string, number>();
+  readonly #copyOrder = new CopyOrder();
+  readonly #keysByNamespace = new Map<string, Set<string>>();
   readonly #prunedIds = new Set<string>();
   readonly #detachedKeys = new Set<string>();
   #lastSequenceNumber = 0;
@@ -238,7 +243,8 @@ export class ThreadLog implements SessionState {
     const { namespace, checkpointId, parentId } = record;
     const key = createKey(namespace, checkpointId);
     this.#lastSequenceNumber++;
-    if (this.#sequenceNumbers.has(key) && !this.#checkpoints.has(key)) {
+    const isNew = !this.#checkpoints.has(key);
+    if (isNew && this.#sequenceNumbers.has(key)) {
       // The parent also precedes the branches that were stored since its first child.
       this.#sequenceNumbers.set(key, -this.#lastSequenceNumber);
       this.truncatedChannels = new WeakMap();
@@ -261,6 +267,35 @@ export class ThreadLog implements SessionState {
     }
     if (!latest || this.compareOrder(record, latest) >= 0) this.latestCheckpoints.set(namespace, record);
     for (const value of record.values) this.#values.set(createKey(namespace, value.channel, value.version), value);
+    this.#keysByNamespace.set(namespace, (this.#keysByNamespace.get(namespace) ?? new Set<string>()).add(key));
+    if (isNew && record.mayBeCopy) this.#reorderCopies(record);
+  }
+
+  #reorderCopies({ namespace, checkpointId, parentId, listedAfter }: CheckpointRecord): void {
+    const numbers = this.#copyOrder.addCheckpoint(
+      {
+        key: createKey(namespace, checkpointId),
+        checkpointId,
+        logPosition: this.#lastSequenceNumber,
+        listedAfter: listedAfter && createKey(...listedAfter),
+      },
+      parentId && createKey(namespace, parentId),
+      this.isKnown({ namespace, checkpointId: parentId ?? "" }),
+    );
+    const getCheckpoints = (keys: Iterable<string> = []) =>
+      [...keys].flatMap((key) => this.#checkpoints.get(key) ?? []);
+    for (const key of numbers.keys()) this.#records.delete(this.#sequenceNumbers.get(key) ?? 0);
+    for (const [key, sequenceNumber] of numbers) {
+      const record = this.#checkpoints.get(key);
+      if (record) this.#records.set(sequenceNumber, record);
+      this.#sequenceNumbers.set(key, sequenceNumber);
+    }
+    for (const record of getCheckpoints(numbers.keys())) {
+      if (record !== this.latestCheckpoints.get(record.namespace)) continue;
+      const candidates = getCheckpoints(this.#keysByNamespace.get(record.namespace));
+      const latest = candidates.reduce((a, b) => (this.compareOrder(a, b) > 0 ? a : b));
+      this.latestCheckpoints.set(record.namespace, latest);
+    }
   }
 
   #findSuccessorId({ namespace, successorId, concurrentId, creationTime }: CheckpointRecord): string | undefined {

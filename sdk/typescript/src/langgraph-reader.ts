@@ -106,10 +106,28 @@ export class ThreadReader {
   async checkReplay(namespace: string, beforeId: string): Promise<void> {
     if (!isStatefulSubgraph(namespace)) return;
     const { next } = await this.findBoundary(namespace, this.createBeforeFilter(beforeId));
-    if (next?.parentId === undefined || (await this.findCheckpoint(namespace, next.parentId))) return;
-    throw new HistoryChangedError(
-      `the state of subgraph ${JSON.stringify(namespace)} before checkpoint ${beforeId} was pruned`,
-    );
+    const state = `the state of subgraph ${JSON.stringify(namespace)} before checkpoint ${beforeId}`;
+    if (next?.parentId !== undefined && !(await this.findCheckpoint(namespace, next.parentId))) {
+      throw new HistoryChangedError(`${state} was pruned`);
+    }
+    if (next && (await this.#hasAmbiguousOrder(next, beforeId))) {
+      throw new HistoryChangedError(
+        `the copy of this thread does not determine ${state}; ` +
+          "copy the idle thread oldest first to a new thread_id",
+      );
+    }
+  }
+
+  /**
+   * Reports whether a subgraph's checkpoint was copied after all of the root graph, although its ID is lower.
+   * If its listing is unknown, it is either older, or from an unfinished run on a slow clock.
+   */
+  async #hasAmbiguousOrder(record: CheckpointRecord, beforeId: string): Promise<boolean> {
+    if (!record.mayBeCopy || record.listedAfter) return false;
+    const rootId = await this.getEnclosingId(record, "");
+    if (!rootId || rootId >= beforeId || this.log.getCheckpoint("", rootId)) return false;
+    const root = this.log.findCheckpoints("", undefined).find(({ mayBeCopy }) => mayBeCopy);
+    return root !== undefined && !(await this.isBefore(record, root));
   }
 
   /** Returns undefined if the values of a format 1 thread were deleted before its log. */
@@ -157,9 +175,8 @@ export class ThreadReader {
     // A subgraph's checkpoint can overtake the one of the enclosing graph under which it ran, so that one is compared.
     const enclosingId = await this.getEnclosingId(record, bound.namespace);
     const enclosing = this.log.getCheckpoint(bound.namespace, enclosingId ?? "");
-    if (enclosingId && !enclosing && (await this.loadValue<CheckpointMetadata>(bound.metadata)).step === stubStep) {
-      return enclosingId < bound.checkpointId;
-    }
+    const hasLaterId = !enclosing && (enclosingId ?? "") > bound.checkpointId;
+    if (hasLaterId && (await this.loadValue<CheckpointMetadata>(bound.metadata)).step === stubStep) return false;
     return this.log.compareOrder(enclosing ?? record, bound) < 0;
   }
 

@@ -60,6 +60,7 @@ export class GraphRun {
   /** Why a write was refused. LangGraph continues after a failed background write, and must store nothing more. */
   refusalReason: string | undefined;
   readonly order = new RunOrder();
+  hasLoadedRoot = false;
   #lastSeenKeys: CheckpointKey[] = [];
   /** By the key of their checkpoint. */
   readonly #writeKeys = new Map<string, Set<string>>();
@@ -74,6 +75,15 @@ export class GraphRun {
 
   findLostCheckpoint(log: ThreadLog): CheckpointKey | undefined {
     return this.#lastSeenKeys.find((key) => !log.isKnown(key));
+  }
+
+  /**
+   * Reports whether this run created the bound of its replay, which then follows all stored checkpoints.
+   * The only other bounds are the root graph's checkpoint that the run loaded, and its parent.
+   */
+  isUnstoredCheckpoint(log: ThreadLog, boundId: string): boolean {
+    if (!this.hasLoadedRoot || log.isReferenced({ namespace: "", checkpointId: boundId })) return false;
+    return log.findCheckpoints(undefined, boundId).length === 0;
   }
 
   addWrites({ namespace, checkpointId }: CheckpointKey, writes: WriteKey[]): void {

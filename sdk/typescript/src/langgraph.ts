@@ -25,7 +25,7 @@ import {
   validateWrites,
 } from "./langgraph-arguments.js";
 import { type ChunkEncoder, formatVersion, type SerializedValue } from "./langgraph-chunks.js";
-import { createCopyOrder, findMissingHistory, getDependencies, hasInheritedValues } from "./langgraph-conditions.js";
+import { findMissingHistory, getDependencies, hasInheritedValues, mayBeCopy } from "./langgraph-conditions.js";
 import type { ThreadLog, ThreadRecord } from "./langgraph-log.js";
 import { RunOrder } from "./langgraph-order.js";
 import { ignoreForeignThread } from "./langgraph-owner.js";
@@ -35,6 +35,9 @@ import { attachRun, getRun, type GraphRun, hasInheritedCheckpointId, isRunConfig
 import { ThreadStore } from "./langgraph-store.js";
 import { validateOptions } from "./options.js";
 import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
+
+/** Passes the position of a checkpoint from `list` to the `put` of any saver. */
+const listedAfterByCheckpoint = new WeakMap<Checkpoint, string[]>();
 
 /** The options of {@link QcommitSaver}. */
 export interface QcommitSaverOptions {
@@ -85,6 +88,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
       if (hidesState) throw createMissingCheckpointError(threadId, checkpointId);
       return undefined;
     }
+    if (run && namespace === "") run.hasLoadedRoot = true;
     run?.addWrites(record, reader.log.getWrites(namespace, record.checkpointId));
     const tuple = await reader.loadTuple(threadId, record);
     if (tuple) this.#tupleLogs.set(tuple.config, new WeakRef(reader.log));
@@ -122,13 +126,17 @@ export class QcommitSaver extends BaseCheckpointSaver {
       const reader = await this.#readThread(listedId, run).catch(threadId ? undefined : ignoreForeignThread);
       if (!reader) continue;
       // LangGraph starts a replayed subgraph from the result of this query, or from an empty state.
-      if (isRunConfig(config) && namespace && beforeId && options.limit === 1)
-        await reader.checkReplay(namespace, beforeId);
-      for await (const record of reader.listCheckpoints(namespace, checkpointId, beforeId)) {
+      const isReplay = isRunConfig(config) && namespace && beforeId && options.limit === 1;
+      const boundId = isReplay && run?.isUnstoredCheckpoint(reader.log, beforeId) ? undefined : beforeId;
+      if (isReplay && boundId) await reader.checkReplay(namespace, boundId);
+      let listedAfter: string[] = [];
+      for await (const record of reader.listCheckpoints(namespace, checkpointId, boundId)) {
         const metadata = await reader.loadValue<Record<string, unknown>>(record.metadata);
         if (!filter.every(([key, value]) => isDeepStrictEqual(metadata[key], value))) continue;
         const tuple = await reader.loadTuple(listedId, record);
         if (!tuple) continue;
+        listedAfterByCheckpoint.set(tuple.checkpoint, listedAfter);
+        listedAfter = [record.namespace, record.checkpointId];
         yield tuple;
         if (--remainingCount <= 0) return;
       }
@@ -171,7 +179,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
         checkpointId,
         parentId,
         ...order.createFields(log, key, parentId, config.signal?.aborted ?? false),
-        ...createCopyOrder(log, child),
+        mayBeCopy: mayBeCopy(child) || undefined,
+        listedAfter: listedAfterByCheckpoint.get(checkpoint),
         checkpoint: encoder.encodeValue(serializedCheckpoint),
         metadata: encoder.encodeValue(serializedMetadata),
         values: values.map((entry) => ({ ...entry, value: encoder.encodeValue(entry.value) })),

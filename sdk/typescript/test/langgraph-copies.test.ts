@@ -2,7 +2,7 @@
 import { randomUUID } from "node:crypto";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { Annotation, DeltaChannel, START, StateGraph } from "@langchain/langgraph";
-import type { CheckpointTuple } from "@langchain/langgraph-checkpoint";
+import { type CheckpointTuple, emptyCheckpoint } from "@langchain/langgraph-checkpoint";
 import { expect, test } from "vitest";
 import { QcommitSaver } from "../src/langgraph.js";
 import { useCluster } from "./cluster.js";
@@ -33,7 +33,9 @@ function createThread(snapshotFrequency: number) {
 }
 
 async function copyTuples(saver: QcommitSaver, tuples: CheckpointTuple[]) {
-  for (const { parentConfig = config, checkpoint, metadata, pendingWrites = [] } of tuples) {
+  for (const { checkpoint, metadata, pendingWrites = [], ...tuple } of tuples) {
+    const configurable = { ...tuple.config.configurable, checkpoint_id: undefined };
+    const parentConfig = tuple.parentConfig ?? { configurable };
     const storedConfig = await saver.put(parentConfig, checkpoint, metadata as never, checkpoint.channel_versions);
     for (const taskId of new Set(pendingWrites.map(([id]) => id))) {
       const writes = pendingWrites.filter(([id]) => id === taskId).map(([, ...write]) => write);
@@ -73,4 +75,72 @@ test.each([0, 3])("completes a partial copy that was listed, from index %i", asy
   expect(await collectItems(target.saver.list(rootConfig))).toHaveLength(1);
   await copyTuples(target.saver, tuples.slice(resumeIndex));
   expect(await target.readHistory()).toEqual(await source.readHistory());
+});
+
+/** Each of the space-separated `entries` is an ID of one character, followed by that of its parent, if any. */
+async function storeCheckpoints(saver: QcommitSaver, entries: string, enclosingId?: string) {
+  const [namespace, parents] = enclosingId ? ["agent", { "": enclosingId }] : ["", {}];
+  for (const [id = "", parentId] of entries.split(" ")) {
+    const configurable = { ...config.configurable, checkpoint_ns: namespace, checkpoint_id: parentId };
+    await saver.put({ configurable }, { ...emptyCheckpoint(), id }, { source: "loop", step: 1, parents } as never, {});
+  }
+}
+
+test("repeats an oldest-first copy of a pruned thread with descending IDs", async () => {
+  const [source, target] = [createThread(100), createThread(100)];
+  for (const entries of ["8 98", "19 21"]) {
+    await storeCheckpoints(source.saver, entries);
+    await source.saver.prune(["thread"]);
+    await copyTuples(target.saver, structuredClone(await source.listTuples()).reverse());
+  }
+  expect((await target.saver.get(config))?.id).toBe("2");
+});
+
+test.each([
+  ["1 2 32", true],
+  ["5 85 98 15", true],
+  ["2 3 1", false],
+])("copies the branches %s newest first, serialized: %s", async (firstEntries, isSerialized) => {
+  const [source, target] = [createThread(100), createThread(100)];
+  for (const entries of [firstEntries, "a1 ba"]) {
+    await storeCheckpoints(source.saver, entries);
+    const tuples = await source.listTuples();
+    await copyTuples(target.saver, isSerialized ? structuredClone(tuples) : tuples);
+    expect(await target.listTuples()).toEqual(tuples);
+    expect(await target.saver.getTuple(config)).toEqual(tuples[0]);
+  }
+});
+
+test("orders a later put with a lower ID after a copy", async () => {
+  const [source, target] = [createThread(100), createThread(100)];
+  await storeCheckpoints(source.saver, "8 98");
+  await copyTuples(target.saver, await source.listTuples());
+  await storeCheckpoints(target.saver, "1");
+  expect((await target.saver.get(config))?.id).toBe("1");
+});
+
+/** Returns the ID of the checkpoint from which a run starts the subgraph in a replay. */
+async function findReplayedId(saver: QcommitSaver, beforeId: string) {
+  const runConfig = { writer: () => undefined, configurable: { ...config.configurable, checkpoint_ns: "" } };
+  await saver.getTuple(runConfig);
+  runConfig.configurable.checkpoint_ns = "agent";
+  const options = { before: { configurable: { checkpoint_id: beforeId } }, limit: 1 };
+  return (await collectItems(saver.list(runConfig, options)))[0]?.checkpoint.id;
+}
+
+test("orders a subgraph in a newest-first copy, or refuses its replay if the direction is unknown", async () => {
+  const [source, target, serializedTarget] = [createThread(100), createThread(100), createThread(100)];
+  await storeCheckpoints(source.saver, "2", "1");
+  await storeCheckpoints(source.saver, "3");
+  await copyTuples(target.saver, await source.listTuples());
+  expect(await findReplayedId(target.saver, "3")).toBe("2");
+  await copyTuples(serializedTarget.saver, structuredClone(await source.listTuples()));
+  await expect(findReplayedId(serializedTarget.saver, "3")).rejects.toThrow("oldest first");
+});
+
+test("orders a run's unstored checkpoint after the stored ones", async () => {
+  const { saver } = createThread(100);
+  await storeCheckpoints(saver, "8", "7");
+  await storeCheckpoints(saver, "9");
+  expect(await findReplayedId(saver, "1")).toBe("8");
 });

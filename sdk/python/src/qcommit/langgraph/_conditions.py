@@ -6,7 +6,6 @@ from typing import Any
 
 from langgraph.checkpoint.base import ChannelVersions
 
-from ._chunks import Record
 from ._guard import Dependency
 from ._log import ThreadLog
 from ._reader import ThreadReader, get_delta_channels, get_enclosing_ids, get_written_channels
@@ -43,18 +42,9 @@ class NewCheckpoint:
         is_required = bool(self.inherited_channels or updates_state or get_delta_channels(self.metadata))
         return [*dependencies, Dependency(self.namespace, self.parent_id, is_required)]
 
-    def create_copy_order(self, log: ThreadLog) -> Record:
-        """Name a successor for the last checkpoint of an abandoned branch in a newest-first copy, which has no child.
-
-        Only its ID distinguishes it from a newer checkpoint whose parent the original thread has pruned.
-        """
-        precedes_parent = self.parent_id is not None and not log.is_known(self.namespace, self.parent_id)
-        if not (self._can_precede_parent() and precedes_parent):
-            return {}
-        latest_id = log.latest_checkpoints.get(self.namespace, {}).get("checkpointId", "")
-        if self.checkpoint_id >= latest_id or log.is_referenced(self.namespace, self.checkpoint_id):
-            return {}
-        return {"successorId": log.find_checkpoints(self.namespace, None)[-1]["checkpointId"]}
+    def may_be_copy(self) -> bool:
+        """Report whether this is a `put` outside a run that has all its values."""
+        return not (self.belongs_to_run or self.inherited_channels)
 
     def find_missing_history(self, reader: ThreadReader, run: GraphRun | None) -> str | None:
         """Describe what the thread lacks for the checkpoint to be read as it was written, if anything."""
@@ -95,7 +85,7 @@ class NewCheckpoint:
         LangGraph gives a `step` of 0 or less to the update of a checkpoint that it did not find.
         """
         may_lack_state = self.metadata.get("source") == "update" and self.metadata.get("step", 0) <= 0
-        return not (self.belongs_to_run or self.inherited_channels or may_lack_state)
+        return self.may_be_copy() and not may_lack_state
 
     def _has_value(self, log: ThreadLog, channel: str) -> bool:
         return log.has_value(self.namespace, channel, self.versions.get(channel))

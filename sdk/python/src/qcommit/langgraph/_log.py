@@ -9,11 +9,10 @@ from langgraph.checkpoint.base import ChannelVersions
 from langgraph.checkpoint.serde.base import CipherProtocol
 
 from ._chunks import FORMAT_VERSION, ChunkIndex, Record
+from ._copies import SEQUENCE_DENOMINATOR, CopyOrder
 
 # A run that continues from a pruned checkpoint beyond this count fails as after a deletion.
 _MAX_PRUNED_ID_COUNT = 1000
-# Exceeds the record count of a log in memory, and divides exactly.
-_SEQUENCE_DENOMINATOR = 1 << 26
 
 # A namespace and a checkpoint ID.
 CheckpointKey = tuple[str, str]
@@ -45,8 +44,10 @@ class ThreadLog:
         # The checkpoints and writes by their sequence numbers, which follow the order of the log.
         self._records: dict[float, Record] = {}
         # The sequence numbers of the checkpoints and their parents. Checkpoint IDs come from the workers' clocks, so
-        # they define no order. A parent that is stored after its child, as by a copy of a listing, has a negative one.
+        # they define no order. A parent that is stored after its child has a negative one, or one from `_copy_order`.
         self._sequence_numbers: dict[tuple[str, str], float] = {}
+        self._copy_order = CopyOrder()
+        self._keys_by_namespace: dict[str, list[CheckpointKey]] = {}
         # An ordered set. It distinguishes pruned checkpoints from lost ones.
         self._pruned_ids: dict[str, None] = {}
         self._detached_keys: set[tuple[str, str]] = set()
@@ -168,14 +169,15 @@ class ThreadLog:
         successor_number = self._sequence_numbers.get((record["namespace"], successor_id))
         if successor_number is None:
             return self._last_sequence_number
-        return successor_number - 1 + self._last_sequence_number / _SEQUENCE_DENOMINATOR
+        return successor_number - 1 + self._last_sequence_number / SEQUENCE_DENOMINATOR
 
     def _add_checkpoint(self, record: Record, commit_time: datetime | None) -> None:
         if commit_time and "age" in record:
             creation_time = int(commit_time.timestamp() * 1000) - record["age"]
             record["creationTime"] = min(record.get("creationTime", creation_time), creation_time)
         namespace, key = record["namespace"], get_key(record)
-        is_missing_parent = key in self._sequence_numbers and key not in self._checkpoints
+        is_new = key not in self._checkpoints
+        is_missing_parent = is_new and key in self._sequence_numbers
         if is_missing_parent:
             # The parent also precedes the branches that were stored since its first child.
             self._sequence_numbers[key] = -self._last_sequence_number
@@ -197,8 +199,24 @@ class ThreadLog:
         self._records[sequence_number] = self._checkpoints[key] = self._last_checkpoint = record
         if is_missing_parent:
             self.truncated_channels = {}
-        if latest is None or sequence_number >= self.get_sequence_number(latest):
+        if is_new:
+            self._keys_by_namespace.setdefault(namespace, []).append(key)
+            if record.get("mayBeCopy"):
+                self._reorder_copies(record)
+        latest = self.latest_checkpoints.get(namespace)
+        if latest is None or self.get_sequence_number(record) >= self.get_sequence_number(latest):
             self.latest_checkpoints[namespace] = record
+
+    def _reorder_copies(self, record: Record) -> None:
+        follows_parent = self.is_known(record["namespace"], record.get("parentId", ""))
+        numbers = self._copy_order.add_checkpoint(get_key(record), record, follows_parent, self._last_sequence_number)
+        moved_records = {number: self._records.pop(self._sequence_numbers[key]) for key, number in numbers.items()}
+        self._records.update(moved_records)
+        self._sequence_numbers.update(numbers)
+        for key in numbers:
+            if self.latest_checkpoints.get(key[0]) is self._checkpoints[key]:
+                latest_key = max(self._keys_by_namespace[key[0]], key=self._sequence_numbers.__getitem__)
+                self.latest_checkpoints[key[0]] = self._checkpoints[latest_key]
 
 
 def get_key(record: Record) -> tuple[str, str]:

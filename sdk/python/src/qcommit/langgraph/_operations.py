@@ -4,7 +4,7 @@ Channel values are serialized on the caller's thread, and sessions are used on t
 """
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
@@ -25,6 +25,7 @@ from .._validation import check_unsigned
 from . import _arguments as arguments
 from ._chunks import ChunkEncoder, Record, SerializedValue
 from ._conditions import NewCheckpoint
+from ._copies import ListedCheckpoint
 from ._guard import Dependency
 from ._log import ThreadLog, create_record, get_key
 from ._order import RunOrder
@@ -63,6 +64,7 @@ class Operations:
                 raise _create_missing_checkpoint_error(thread_id, fields.checkpoint_id)
             return None
         if run:
+            run.has_loaded_root |= namespace == ""
             writes = reader.log.get_writes(get_key(record))
             run.add_writes(get_key(record), [(write.task_id, write.write_index) for write in writes])
         return reader.load_tuple(thread_id, record)
@@ -101,12 +103,19 @@ class Operations:
                 continue
             # LangGraph starts a replayed subgraph from the result of this query, or from an empty state.
             if config and is_run_config(config) and namespace and before_id and limit == 1:
-                reader.check_replay(namespace, before_id)
+                if run and run.is_unstored_checkpoint(reader.log, before_id):
+                    before_id = None
+                else:
+                    reader.check_replay(namespace, before_id)
+            listed_after: tuple[str, ...] = ()
             for record in reader.list_checkpoints(namespace, checkpoint_id, before_id):
                 metadata = reader.load_value(record["metadata"])
                 if any(metadata.get(name) != value for name, value in expected_fields.items()):
                     continue
-                yield reader.load_tuple(listed_id, record)
+                entry = reader.load_tuple(listed_id, record)
+                checkpoint = ListedCheckpoint(entry.checkpoint)
+                checkpoint.listed_after, listed_after = listed_after, get_key(record)
+                yield entry._replace(checkpoint=cast(Checkpoint, checkpoint))
                 tuple_count += 1
                 if tuple_count == limit:
                     return
@@ -157,7 +166,9 @@ class Operations:
                 namespace,
                 checkpoint["id"],
                 parentId=fields.checkpoint_id,
-                **order.create_fields(log, key, fields.checkpoint_id) | child.create_copy_order(log),
+                mayBeCopy=child.may_be_copy() or None,
+                listedAfter=getattr(checkpoint, "listed_after", None),
+                **order.create_fields(log, key, fields.checkpoint_id),
                 checkpoint=encoder.encode_value(serialized_checkpoint),
                 metadata=encoder.encode_value(serialized_metadata),
                 values=[

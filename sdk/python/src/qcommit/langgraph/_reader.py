@@ -81,6 +81,24 @@ class ThreadReader:
         _, following = self.find_boundary(namespace, self.create_before_filter(before_id))
         if following and "parentId" in following and not self.find_checkpoint(namespace, following["parentId"]):
             raise HistoryChangedError(f"the state of subgraph {namespace!r} before checkpoint {before_id} was pruned")
+        if following and self._has_ambiguous_order(following, before_id):
+            raise HistoryChangedError(
+                f"the copy of this thread does not determine the state of subgraph {namespace!r} before checkpoint "
+                f"{before_id}; copy the idle thread oldest first to a new thread_id"
+            )
+
+    def _has_ambiguous_order(self, record: Record, before_id: str) -> bool:
+        """Report whether a subgraph's checkpoint was copied after all of the root graph, although its ID is lower.
+
+        If its listing is unknown, it is either older, or from an unfinished run on a slow clock.
+        """
+        if not record.get("mayBeCopy") or "listedAfter" in record:
+            return False
+        root_id = self.get_enclosing_id(record, "")
+        if not root_id or root_id >= before_id or self.log.get_checkpoint("", root_id):
+            return False
+        root = next((entry for entry in self.log.find_checkpoints("", None) if entry.get("mayBeCopy")), None)
+        return root is not None and not self.is_before(record, root)
 
     def find_truncated_channels(self, record: Record, channels: Sequence[str]) -> set[str]:
         """Return the `channels` whose history at `record` leads to a missing ancestor."""
@@ -136,8 +154,9 @@ class ThreadReader:
             # A subgraph's checkpoint can overtake that of the enclosing graph under which it ran, so that is compared.
             enclosing_id = self.get_enclosing_id(record, bound["namespace"])
             enclosing = self.log.get_checkpoint(bound["namespace"], enclosing_id)
-            if enclosing_id and not enclosing and self.load_value(bound["metadata"]).get("step") == _STUB_STEP:
-                return enclosing_id < str(bound["checkpointId"])
+            has_later_id = not enclosing and enclosing_id > bound["checkpointId"]
+            if has_later_id and self.load_value(bound["metadata"]).get("step") == _STUB_STEP:
+                return False
             record = enclosing or record
         return self.log.get_sequence_number(record) < self.log.get_sequence_number(bound)
 

@@ -27,6 +27,7 @@ class GraphRun:
         # Why a write was refused. LangGraph continues after a failed background write, and must store nothing more.
         self.refusal_reason: str | None = None
         self.order = RunOrder()
+        self.has_loaded_root = False
         self._last_seen_keys: list[CheckpointKey] = []
         # The task IDs and write indexes, by the key of their checkpoint.
         self._write_keys: dict[CheckpointKey, set[tuple[str, int]]] = {}
@@ -39,6 +40,13 @@ class GraphRun:
 
     def find_lost_id(self, log: ThreadLog) -> str | None:
         return next((key[1] for key in self._last_seen_keys if not log.is_known(*key)), None)
+
+    def is_unstored_checkpoint(self, log: ThreadLog, bound_id: str) -> bool:
+        """Report whether this run created the bound of its replay, which then follows all stored checkpoints.
+
+        The only other bounds are the root graph's checkpoint that the run loaded, and its parent.
+        """
+        return self.has_loaded_root and not log.is_referenced("", bound_id) and not log.find_checkpoints(None, bound_id)
 
     def add_writes(self, key: CheckpointKey, write_keys: Iterable[tuple[str, int]]) -> None:
         self._write_keys.setdefault(key, set()).update(write_keys)
