@@ -3,7 +3,9 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -21,7 +23,7 @@ func getManifestCopyKey(firstHash uint64) string {
 	return fmt.Sprintf("%s%016x-manifest", ManifestCopyPrefix, firstHash)
 }
 
-// WriteManifestCopy must follow the publication of manifest.
+// WriteManifestCopy must follow the publication of manifest and its check, because HasPublication accepts the copy.
 func WriteManifestCopy(ctx context.Context, store objstore.Store, manifest *format.Manifest) error {
 	return store.Put(ctx, getManifestCopyKey(manifest.FirstHash), format.EncodeManifest(manifest))
 }
@@ -73,8 +75,58 @@ func addCopiedVersions(
 	})
 }
 
-// LoadCurrentCopy takes a range without a readable manifest. It returns nil unless the range has a copy, and the
-// bucket shows no later change.
+// FindLostRanges returns the damage of each range whose newest manifest is unreadable. Unlike LoadReadableManifests, it
+// includes a range that has an older manifest and a current copy of the missing one.
+func FindLostRanges(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store,
+) (map[format.HashRange]error, error) {
+	manifests, unreadable, err := LoadReadableManifests(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	damages := make([]error, len(manifests))
+	err = sched.RunConcurrently(runtime, referenceTaskCount, len(manifests), func(index int) error {
+		err := checkCopiedSuccessor(ctx, runtime, store, manifests[index])
+		if errors.Is(err, errOnlyCopyExists) {
+			damages[index], err = err, nil
+		}
+		return err
+	})
+	lostRanges := map[format.HashRange]error{}
+	for index, damage := range damages {
+		if damage != nil {
+			lostRanges[format.GetRange(manifests[index])] = damage
+		}
+	}
+	maps.Copy(lostRanges, unreadable)
+	return lostRanges, err
+}
+
+var errOnlyCopyExists = errors.New("the manifest is missing, and only its copy exists")
+
+// checkCopiedSuccessor returns errOnlyCopyExists if the current copy is that of a missing successor of manifest.
+func checkCopiedSuccessor(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest,
+) error {
+	id := format.GetManifestID(manifest)
+	copied, err := readManifestCopy(ctx, store, getManifestCopyKey(manifest.FirstHash))
+	if copied.GetLogIndex() == 0 || format.GetManifestID(copied).Compare(id) <= 0 {
+		return err
+	}
+	if copied, err = LoadCurrentCopy(ctx, runtime, store, id.Range); copied == nil {
+		return err
+	}
+	// A running cluster may have published the successor since manifest was read.
+	storedIDs, err := ListManifests(ctx, store, "")
+	copiedID, ids := format.GetManifestID(copied), selectOverlappingIDs(storedIDs, id.Range)
+	if err != nil || len(ids) > 0 && ids[0].Compare(copiedID) >= 0 {
+		return err
+	}
+	return fmt.Errorf("%s: %w", copiedID.GetKey(), errOnlyCopyExists)
+}
+
+// LoadCurrentCopy takes a range whose newest manifest is unreadable. It returns nil unless the range has a copy, and
+// the bucket shows no later change.
 func LoadCurrentCopy(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange format.HashRange,
 ) (*format.Manifest, error) {

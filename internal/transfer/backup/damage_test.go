@@ -218,6 +218,19 @@ func TestFirstBackupUsesTheCopyOfALostManifest(t *testing.T) {
 	}
 }
 
+func TestBackupPrefersTheCopyOfALostManifestToAnOlderManifest(t *testing.T) {
+	f := newFixture(t)
+	flushSessions(f.Cluster)
+	expected, newest := f.exportSessions(f.Store), f.Partitions[0].GetManifest()
+	f.Check(bucket.RefreshManifestCopy(f.ctx, f.Store, newest))
+	f.Check(f.Store.Delete(f.ctx, []string{format.GetManifestID(newest).GetKey()}))
+	summary := f.createBackup()
+	if len(summary.OutdatedPartitions) != 0 || len(summary.OtherProblems) != 1 {
+		t.Fatalf("the backup is %+v, expected the lost manifest only in OtherProblems", summary)
+	}
+	f.requireRestore(summary.ID, expected)
+}
+
 // backdateObjects moves the objects before the start of every backup, so that only a reference protects them.
 func (f *fixture) backdateObjects() {
 	f.Check(objstore.ListAll(f.ctx, f.repository, format.ObjectPrefix, func(object objstore.ObjectInfo) error {

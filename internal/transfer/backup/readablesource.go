@@ -79,7 +79,8 @@ func (r *record) hasSuccessor(manifest *format.Manifest) bool {
 // readable state in source or previous, or else a placeholder.
 func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, previous *record) (err error) {
 	j.source = source
-	if _, j.lostRanges, err = bucket.LoadReadableManifests(ctx, source); err != nil || len(j.lostRanges) == 0 {
+	j.lostRanges, err = bucket.FindLostRanges(ctx, sched.NewSystemRuntime(), source)
+	if err != nil || len(j.lostRanges) == 0 {
 		return err
 	}
 	readable := readableSource{Store: source, substitutes: memstore.New()}
