@@ -98,7 +98,7 @@ func TestRemovalStaysPendingForRunningTimeAndUntilTheCacheIsErased(t *testing.T)
 
 func TestSettingsUploaderNeverWritesARevisionBelowThatOfTheBucket(t *testing.T) {
 	store := memstore.New()
-	uploader := settingsUploader{store: store}
+	uploader := settingsUploader{runtime: sched.NewSystemRuntime(), store: store}
 	for index, revision := range []uint64{2, 1} {
 		draft := new(clustermap.Map).NewDraft()
 		draft.Groups = []*clustermap.Group{{FirstHash: GroupID, LastHash: GroupID}}

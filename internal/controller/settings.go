@@ -71,11 +71,14 @@ func (a *Agent) ChangeSettings(ctx context.Context, request *pb.ChangeSettingsRe
 		}
 	}
 	content := &controllerpb.ControlMessage_ChangeSettings{ChangeSettings: request}
-	response, err := a.callLeader(ctx, &message{Content: content}, timeouts.OperatorRequest)
+	response, err := a.callLeader(ctx, &message{Content: content}, timeouts.SettingsChange)
 	if grpcstatus.Code(err) == codes.Unavailable && proto.Equal(a.getMap().GetSettings(), request.Settings) {
 		return nil, grpcstatus.Errorf(codes.Unavailable,
 			"settings revision %d is in effect, but its copy in the bucket is not confirmed, "+
 				"so a restore could lose it; the controller retries the upload", request.Settings.Revision)
+	} else if grpcstatus.Code(err) == codes.Unavailable {
+		return nil, grpcstatus.Errorf(codes.Unavailable, "%s; settings revision %d may have been applied",
+			grpcstatus.Convert(err).Message(), request.Settings.GetRevision())
 	}
 	return response.GetClusterSettings(), err
 }

@@ -111,13 +111,14 @@ func (u *settingsUploader) writeIfMissing(
 	if settings.GetRevision() < known.settings.GetRevision() || proto.Equal(settings, known.getIntactSettings()) {
 		return false, nil
 	}
-	err = bucket.WriteSettings(ctx, u.store, getSettingsKey(settings.Revision), clustermap.EncodeSettings(settings))
+	key := getSettingsKey(settings.Revision)
+	err = bucket.WriteSettings(ctx, u.runtime, u.store, key, clustermap.EncodeSettings(settings))
 	return err == nil, err
 }
 
 func (u *settingsUploader) readBucketSettings(ctx context.Context, store objstore.Store) (*bucketSettings, error) {
 	var settings *pb.ClusterSettings
-	stored, err := bucket.ReadSettings(ctx, store)
+	stored, err := bucket.ReadSettings(ctx, u.runtime, store)
 	if stored.Revision == 0 {
 		return &bucketSettings{}, err
 	} else if err == nil {

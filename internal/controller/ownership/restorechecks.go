@@ -13,7 +13,7 @@ import (
 
 // checkSettings refuses corrupt settings, or warns of them if the request allows missing data.
 func (t *takeover) checkSettings(ctx context.Context) error {
-	_, err := bucket.ReadSettings(ctx, t.store)
+	_, err := bucket.ReadSettings(ctx, t.runtime, t.store)
 	if !errors.Is(err, format.ErrCorrupt) {
 		return err
 	}

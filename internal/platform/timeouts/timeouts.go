@@ -82,6 +82,8 @@ const (
 	ControlRequestLifetime = 2 * time.Second
 	// OperatorRequest bounds the calls that serve an operator's request.
 	OperatorRequest = 15 * time.Second
+	// SettingsChange also covers calls to the object store. It is below the command's default request timeout.
+	SettingsChange = OperatorRequest + 10*time.Second
 )
 
 // Ownership of the store.

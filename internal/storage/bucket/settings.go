@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -35,27 +37,32 @@ type StoredSettings struct {
 	IsRedundant bool
 }
 
-// WriteSettings stores data at key, and then its copy.
-func WriteSettings(ctx context.Context, store objstore.Store, key string, data []byte) error {
-	for _, key := range []string{key, getSettingsCopyKey(key)} {
-		if err := store.Put(ctx, key, data); err != nil {
-			return fmt.Errorf("write %s: %w", key, err)
+// WriteSettings stores data at key and in its copy. The PUTs are concurrent, because a settings change awaits both.
+func WriteSettings(ctx context.Context, runtime sched.Runtime, store objstore.Store, key string, data []byte) error {
+	keys := []string{key, getSettingsCopyKey(key)}
+	return sched.RunConcurrently(runtime, len(keys), len(keys), func(index int) error {
+		if err := store.Put(ctx, keys[index], data); err != nil {
+			return fmt.Errorf("write %s: %w", keys[index], err)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // ReadSettings uses the copy of a missing or corrupt revision. If neither is intact, it returns the revision with an
 // error that wraps format.ErrCorrupt.
-func ReadSettings(ctx context.Context, store objstore.Store) (StoredSettings, error) {
-	revision, err := findNewestSettingsRevision(ctx, store)
+func ReadSettings(ctx context.Context, runtime sched.Runtime, store objstore.Store) (StoredSettings, error) {
+	revision, err := findNewestSettingsRevision(ctx, runtime, store)
 	if err != nil || revision == 0 {
 		return StoredSettings{}, err
 	}
 	stored := StoredSettings{Revision: revision, Key: GetSettingsKey(revision)}
-	stored.Data, stored.Damage = readSettingsObject(ctx, store, stored.Key)
+	tasks := sched.NewGroup(runtime, 0)
+	tasks.Go(func() error {
+		stored.Data, stored.Damage = readSettingsObject(ctx, store, stored.Key)
+		return stored.Damage
+	})
 	copied, copyDamage := readSettingsObject(ctx, store, getSettingsCopyKey(stored.Key))
-	for _, err := range []error{stored.Damage, copyDamage} {
+	for _, err := range []error{tasks.Wait(), copyDamage} {
 		if err != nil && !tree.IsDamage(err) {
 			return StoredSettings{}, err
 		}
@@ -72,21 +79,24 @@ func ReadSettings(ctx context.Context, store objstore.Store) (StoredSettings, er
 	return stored, nil
 }
 
-func findNewestSettingsRevision(ctx context.Context, store objstore.Store) (newest uint64, err error) {
-	for _, prefix := range []string{settingsPrefix, getSettingsCopyKey(settingsPrefix)} {
-		err := objstore.ListAll(ctx, store, prefix, func(object objstore.ObjectInfo) error {
-			name := strings.TrimPrefix(object.Key, prefix)
+func findNewestSettingsRevision(ctx context.Context, runtime sched.Runtime, store objstore.Store) (uint64, error) {
+	prefixes := []string{settingsPrefix, getSettingsCopyKey(settingsPrefix)}
+	revisions := make([]uint64, len(prefixes))
+	err := sched.RunConcurrently(runtime, len(prefixes), len(prefixes), func(index int) error {
+		err := objstore.ListAll(ctx, store, prefixes[index], func(object objstore.ObjectInfo) error {
+			name := strings.TrimPrefix(object.Key, prefixes[index])
 			revision, err := strconv.ParseUint(name, 16, 64)
 			if err == nil && settingsPrefix+name == GetSettingsKey(revision) {
-				newest = max(newest, revision)
+				revisions[index] = max(revisions[index], revision)
 			}
 			return nil
 		})
 		if err != nil {
-			return 0, fmt.Errorf("list %s: %w", prefix, err)
+			return fmt.Errorf("list %s: %w", prefixes[index], err)
 		}
-	}
-	return newest, nil
+		return nil
+	})
+	return slices.Max(revisions), err
 }
 
 // readSettingsObject also returns corrupt data.

@@ -84,7 +84,7 @@ func Verify(
 	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
 		return v.report, err
 	}
-	settings, err := ReadSettings(ctx, store)
+	settings, err := ReadSettings(ctx, runtime, store)
 	err = errors.Join(v.recordDamage(cmp.Or(err, settings.Damage)), v.recordDamage(verifyMarker(ctx, store)))
 	return v.report, err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -14,7 +15,7 @@ import (
 // addSettings gives r the newest settings of source. If source has lost or damaged the revision that previous has, r
 // keeps that one, because an earlier revision can have a shorter retention.
 func (r *record) addSettings(ctx context.Context, source objstore.Store, previous *record) error {
-	stored, err := bucket.ReadSettings(ctx, source)
+	stored, err := bucket.ReadSettings(ctx, sched.NewSystemRuntime(), source)
 	if err != nil && !errors.Is(err, format.ErrCorrupt) {
 		return fmt.Errorf("read the cluster settings: %w", err)
 	}
