@@ -7,6 +7,5 @@
 - **Fix:** a successor counts only together with the index file of its newest run, which was stored before the failover.
 - **Rejected:** accepting only the exact key. A disconnected replica can name a collected manifest, and would stop the flushes of its node.
 - **Cost:** two more GETs when the required manifest has been collected.
-- **Remaining:** the successor still passes if it adds no newest run, as after a collection, and the copy already has that partition's
-  last flush. The effect is that of `store-failback-loses-flush`.
+- **Remaining:** see the [later fix](bug-second-failover-after-manifest-put-loses-commits.md).
 - **Test:** `TestManifestPutDoesNotMakeAnOlderCopyCurrent`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -45,46 +46,67 @@ func (m *Manager) findLastPublication() (last *partition) {
 	return last
 }
 
-// listRequiredManifests returns the last publications that this node's replicas and the controller know. It returns
-// none during SuspendWrites, by which recover --from-bucket accepts the bucket as it is.
-func (m *Manager) listRequiredManifests() (ids []format.ManifestID) {
+// listRequiredManifests returns the last publications of own, of this node's replicas, and that the controller knows.
+// It returns none during SuspendWrites, by which recover --from-bucket accepts the bucket as it is.
+func (m *Manager) listRequiredManifests(own *partition) (required []bucket.StoredManifest) {
 	if m.host.Now() < m.suspendedUntil {
 		return nil
 	}
-	if p := m.findLastPublication(); p != nil {
-		ids = append(ids, format.GetManifestID(p.lineage.observed))
+	for _, p := range slices.Compact([]*partition{own, m.findLastPublication()}) {
+		if p != nil && p.lineage.observed.GetLogIndex() != 0 {
+			manifest := p.lineage.observed
+			required = append(required, bucket.StoredManifest{ID: format.GetManifestID(manifest), Content: manifest})
+		}
 	}
 	key, _ := m.manifestKeys.cluster.Load().(string)
 	// A local replica learns of its partition's publications before the controller does.
 	if id, isValid := format.ParseManifestKey(key); isValid && m.findPartition(id.Range.First) == nil {
-		ids = append(ids, id)
+		required = append(required, bucket.StoredManifest{ID: id})
 	}
-	return ids
+	return required
 }
 
 // verifyContinuity fails unless the bucket has the last publications that this node knows. It follows the PUTs of each
 // edit and publication: the store's endpoint can lead to an older copy at any time, and that copy can be current for
-// this partition. It runs in any task.
+// any one partition. It runs in any task.
 func (t *flushTerm) verifyContinuity(ctx context.Context) error {
 	m := t.partition.manager
-	ids, err := replication.RunOnLoop(ctx, m.host, sched.NoTimeout, func() ([]format.ManifestID, error) {
-		return m.listRequiredManifests(), nil
+	required, err := replication.RunOnLoop(ctx, m.host, sched.NoTimeout, func() ([]bucket.StoredManifest, error) {
+		return m.listRequiredManifests(t.partition), nil
 	})
-	for index := 0; index < len(ids) && err == nil; index++ {
-		err = t.requireManifest(ctx, ids[index])
+	if err != nil {
+		return err
 	}
-	return err
+	return sched.RunConcurrently(m.options.Runtime, len(required), len(required), func(index int) error {
+		return t.requireManifest(ctx, required[index].ID, required[index].Content)
+	})
 }
 
-// verifyFlush is verifyContinuity, and then requires the objects of edit: the endpoint can have returned from an older
-// copy after their PUTs. A merge needs no such check, because its inputs stay until its output has been read.
-func (t *flushTerm) verifyFlush(ctx context.Context, job *tree.Job, edit *formatpb.Edit) error {
+// verifyEdit precedes the proposal of every edit. written is nil if edit has no objects. Otherwise the check repeats
+// until the store answers, because another upload would only add orphans.
+func (t *flushTerm) verifyEdit(ctx context.Context, edit *formatpb.Edit, written *formatpb.Replacements) error {
+	if written == nil {
+		return t.verifyContinuity(ctx)
+	}
+	for {
+		err := t.verifyObjects(ctx, edit, written)
+		if err == nil || errors.Is(err, errBucketOutdated) || ctx.Err() != nil {
+			return err
+		}
+		t.post(func() { t.partition.recordStoreResult("upload", err) })
+		_ = sched.Sleep(ctx, t.partition.manager.options.Runtime, storeRetryDelay) // The next check fails if ctx has ended.
+	}
+}
+
+// verifyObjects is verifyContinuity, and then requires the objects in written: the endpoint can have returned from an
+// older copy after their PUTs.
+func (t *flushTerm) verifyObjects(ctx context.Context, edit *formatpb.Edit, written *formatpb.Replacements) error {
 	if err := t.verifyContinuity(ctx); err != nil {
 		return err
 	}
 	m := t.partition.manager
 	isStored, err := m.retryBucketCheck(ctx, func() (bool, error) {
-		return bucket.HasFlushObjects(ctx, m.options.Store, edit, job.GetReplacements())
+		return bucket.HasEditObjects(ctx, m.options.Store, edit, written)
 	})
 	if isStored || err != nil {
 		return err
@@ -92,11 +114,27 @@ func (t *flushTerm) verifyFlush(ctx context.Context, job *tree.Job, edit *format
 	return fmt.Errorf("%w: it lacks objects whose PUTs have succeeded", errBucketOutdated)
 }
 
-func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID) error {
+// verifyManifestKey follows verifyContinuity, because an older copy can have received the PUT of key.
+func (t *flushTerm) verifyManifestKey(ctx context.Context, key string) error {
 	m := t.partition.manager
-	base := format.NewManifest(id.Generation, id.Range.First, id.Range.Last)
-	base.Depth, base.LogIndex = id.Depth, id.LogIndex
-	hasManifest := func() (bool, error) { return bucket.HasManifestSince(ctx, m.options.Store, base) }
+	isStored, err := m.retryBucketCheck(ctx, func() (bool, error) {
+		_, err := m.options.Store.Get(ctx, key, 0, 1)
+		if tree.IsObjectDamage(err) {
+			return false, nil
+		}
+		return err == nil, err
+	})
+	if isStored || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: it lacks %s, whose PUT has succeeded", errBucketOutdated, key)
+}
+
+func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID, content *format.Manifest) error {
+	m := t.partition.manager
+	hasManifest := func() (bool, error) {
+		return bucket.HasPublication(ctx, m.options.Runtime, m.options.Store, id, content)
+	}
 	if isStored, err := m.retryBucketCheck(ctx, hasManifest); isStored || err != nil {
 		return err
 	}

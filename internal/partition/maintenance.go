@@ -97,7 +97,7 @@ func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 
 // CommitEdit implements compaction.Partition.
 func (t *maintenance) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
-	if err := t.verifyContinuity(ctx); err != nil {
+	if err := t.verifyEdit(ctx, edit, edit.Replacements); err != nil {
 		return err
 	}
 	m := t.partition.manager

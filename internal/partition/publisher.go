@@ -45,17 +45,20 @@ func (b *publisher) startPublication(onStored func()) {
 	})
 }
 
-// storeManifest writes the copy during the check of the continuity, because each step of an erasure awaits both.
+// storeManifest writes the manifest copy last, because it is evidence that the bucket has passed the check.
 func (b *publisher) storeManifest(manifest *format.Manifest, isRepublication bool) error {
 	options := &b.partition.manager.options
 	if err := bucket.PublishManifest(b.ctx, options.Store, manifest); err != nil {
 		return err
 	}
+	if !isRepublication {
+		if err := b.verifyContinuity(b.ctx); err != nil {
+			return err
+		}
+	}
 	tasks := sched.NewGroup(options.Runtime, 0)
 	tasks.Go(func() error { return bucket.WriteManifestCopy(b.ctx, options.Store, manifest) })
-	if !isRepublication {
-		tasks.Go(func() error { return b.verifyContinuity(b.ctx) })
-	}
+	tasks.Go(func() error { return b.verifyManifestKey(b.ctx, format.GetManifestID(manifest).GetKey()) })
 	return tasks.Wait()
 }
 

@@ -127,7 +127,7 @@ func (u *uploader) attemptUpload(
 	job := u.keys.BeginJob()
 	edit, err := p.manager.writeRun(ctx, job, p.group.Log(), table, manifest, target.isUncommitted)
 	if err == nil {
-		err = u.verifyFlush(u.ctx, job, edit)
+		err = u.verifyEdit(u.ctx, edit, job.GetReplacements())
 	}
 	u.post(func() {
 		p.recordStoreResult("upload", err)
