@@ -109,7 +109,7 @@ func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
 				knownKeys, replacementKey := s.listDataKeys(), ""
 				for ; replacementKey == ""; s.sleep(100 * time.Millisecond) {
 					for _, key := range s.listDataKeys() {
-						if !slices.Contains(knownKeys, key) {
+						if !slices.Contains(knownKeys, key) && s.isPublishedReplacement(key) {
 							replacementKey = key
 						}
 					}
@@ -127,6 +127,21 @@ func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// isPublishedReplacement is false before the edit of the merge, when the loss of key would only repeat that merge.
+func (s *scenario) isPublishedReplacement(key string) bool {
+	manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
+	s.requireSuccess(err)
+	id, _, _ := format.ParseObjectKey(key)
+	for _, manifest := range manifests {
+		for _, written := range format.ListUnconfirmedReplacements(manifest) {
+			if format.ContainsReplacement(written, id) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s *scenario) listDataKeys() []string {
