@@ -67,17 +67,21 @@ func hasExactPublication(
 // hasSecondObject reports whether store has the index file of the newest run of manifest, or else a manifest copy that
 // does not precede base. The first is stored before the PUT of manifest, and the second after its check has passed.
 func hasSecondObject(ctx context.Context, store objstore.Store, manifest, base *format.Manifest) (bool, error) {
+	var indexError error
 	if len(manifest.Runs) > 0 {
 		key := format.GetFileID(manifest.Runs[len(manifest.Runs)-1].File).GetIndexKey(0)
-		if _, err := store.Get(ctx, key, 0, 1); !tree.IsObjectDamage(err) {
-			return err == nil, err
+		if _, err := store.Get(ctx, key, 0, 1); err == nil {
+			return true, nil
+		} else if !tree.IsObjectDamage(err) {
+			indexError = err
 		}
 	}
 	copied, err := readManifestCopy(ctx, store, getManifestCopyKey(manifest.FirstHash))
-	if copied == nil {
-		return err == nil && len(manifest.Runs) == 0, err // Release 0.3 writes no manifest copy.
+	if copied != nil && !precedesManifest(format.GetManifestID(copied), base) {
+		return true, nil
 	}
-	return !precedesManifest(format.GetManifestID(copied), base), nil
+	// Release 0.3 writes no manifest copy, so its manifest without runs has no second object.
+	return err == nil && copied == nil && len(manifest.Runs) == 0, cmp.Or(indexError, err)
 }
 
 // HasEditObjects reports whether store lists all keys that the flush, merge or relocation in edit has written.
