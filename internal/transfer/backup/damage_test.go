@@ -219,6 +219,7 @@ func TestFirstBackupUsesTheCopyOfALostManifest(t *testing.T) {
 }
 
 func TestBackupPrefersTheCopyOfALostManifestToAnOlderManifest(t *testing.T) {
+	t.Parallel() // The backup waits 30 s for the publication of the lost manifest.
 	f := newFixture(t)
 	flushSessions(f.Cluster)
 	expected, newest := f.exportSessions(f.Store), f.Partitions[0].GetManifest()
