@@ -94,7 +94,7 @@ func (t *flushTerm) verifyEdit(ctx context.Context, edit *formatpb.Edit, written
 			return err
 		}
 		t.post(func() { t.partition.recordStoreResult("upload", err) })
-		_ = sched.Sleep(ctx, t.partition.manager.options.Runtime, storeRetryDelay) // The next check fails if ctx has ended.
+		_ = sched.Sleep(ctx, t.partition.manager.options.Runtime, storeRetryDelay) // The loop checks ctx.
 	}
 }
 

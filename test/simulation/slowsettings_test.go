@@ -17,12 +17,12 @@ func TestSettingsChangesSucceedOnASlowStore(t *testing.T) {
 			case !strings.Contains(call.key, "settings/"):
 				return storeOutcome{}
 			case call.method == "put":
-				return storeOutcome{effectDelay: 1, responseDelay: 8 * time.Second} // includes a GET of the cluster marker
+				return storeOutcome{effectDelay: 1, responseDelay: 8 * time.Second}
 			}
 			return storeOutcome{effectDelay: 1, responseDelay: 1250 * time.Millisecond}
 		}
 		for range 7 {
-			s.requireSuccess(s.changeSettings(s.b, func(values *clustersettings.Values) { values.DedupWindow += time.Second }))
+			s.requireSuccess(s.changeSettings(s.b, func(v *clustersettings.Values) { v.DedupWindow += time.Second }))
 		}
 		s.store.intercept = nil
 	})
