@@ -126,3 +126,12 @@ def test_keeps_the_memory_of_a_subgraph_on_a_slow_clock(savers, monkeypatch):
     monkeypatch.setattr("langgraph.checkpoint.base.id.time", slow_clock)
     monkeypatch.setattr("langgraph.checkpoint.base.id._last_v6_timestamp", None)
     assert run_from_latest_id(savers[0], {"history": ["2"]}) == "12"
+
+
+def test_omits_the_memory_of_a_later_replay_of_an_earlier_checkpoint(savers):
+    graph = create_graph(savers[0])
+    for text in "123":
+        graph.invoke({"history": [text]}, CONFIG)
+    configs = [state.config for state in graph.get_state_history(CONFIG) if state.next == ("agent",)]
+    assert graph.invoke(None, configs[-1])["history"][-1] == "1"
+    assert graph.invoke(None, configs[0])["history"][-1] == "123"

@@ -144,3 +144,15 @@ test("orders a run's unstored checkpoint after the stored ones", async () => {
   await storeCheckpoints(saver, "9");
   expect(await findReplayedId(saver, "1")).toBe("8");
 });
+
+test("omits the subgraph's checkpoint of a later replay of an earlier checkpoint", async () => {
+  const [source, target] = [createThread(100), createThread(100)];
+  await storeCheckpoints(source.saver, "1");
+  await storeCheckpoints(source.saver, "2", "1");
+  await storeCheckpoints(source.saver, "31");
+  const runConfig = { writer: () => undefined, configurable: { ...config.configurable, checkpoint_ns: "agent" } };
+  const metadata = { source: "loop", step: 1, parents: { "": "1" } } as const;
+  await source.saver.put(runConfig, { ...emptyCheckpoint(), id: "4" }, metadata, {});
+  await copyTuples(target.saver, await source.listTuples());
+  for (const { saver } of [source, target]) expect(await findReplayedId(saver, "3")).toBe("2");
+});

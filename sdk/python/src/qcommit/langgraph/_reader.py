@@ -157,6 +157,11 @@ class ThreadReader:
             has_later_id = not enclosing and enclosing_id > bound["checkpointId"]
             if has_later_id and self.load_value(bound["metadata"]).get("step") == _STUB_STEP:
                 return False
+            # A later run can replay an earlier checkpoint. A copy has a new `generation`, but its listing has the order.
+            is_later_run = not record.get("mayBeCopy") and record.get("generation", 0) > bound.get("generation", 0)
+            is_stored_later = self.log.get_sequence_number(record) > self.log.get_sequence_number(bound)
+            if is_stored_later and (is_later_run or "listedAfter" in record):
+                return False
             record = enclosing or record
         return self.log.get_sequence_number(record) < self.log.get_sequence_number(bound)
 
