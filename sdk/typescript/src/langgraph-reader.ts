@@ -177,7 +177,7 @@ export class ThreadReader {
     const enclosing = this.log.getCheckpoint(bound.namespace, enclosingId ?? "");
     const hasLaterId = !enclosing && (enclosingId ?? "") > bound.checkpointId;
     if (hasLaterId && (await this.loadValue<CheckpointMetadata>(bound.metadata)).step === stubStep) return false;
-    // A later run can replay an earlier checkpoint. A copy has a new `generation`, but its listing has the order.
+    // A later run can replay an earlier checkpoint. In a copy, only the listing has the original order.
     const isLaterRun = !record.mayBeCopy && (record.generation ?? 0) > (bound.generation ?? 0);
     if ((isLaterRun || record.listedAfter) && this.log.compareOrder(record, bound) > 0) return false;
     return this.log.compareOrder(enclosing ?? record, bound) < 0;

@@ -157,7 +157,7 @@ class ThreadReader:
             has_later_id = not enclosing and enclosing_id > bound["checkpointId"]
             if has_later_id and self.load_value(bound["metadata"]).get("step") == _STUB_STEP:
                 return False
-            # A later run can replay an earlier checkpoint. A copy has a new `generation`, but its listing has the order.
+            # A later run can replay an earlier checkpoint. In a copy, only the listing has the original order.
             is_later_run = not record.get("mayBeCopy") and record.get("generation", 0) > bound.get("generation", 0)
             is_stored_later = self.log.get_sequence_number(record) > self.log.get_sequence_number(bound)
             if is_stored_later and (is_later_run or "listedAfter" in record):
