@@ -15,6 +15,9 @@ import (
 // confirmationCount is the number of replacements that are read at once.
 const confirmationCount = 16
 
+// indexReadCount is the number of object tables or whole index parts that one check reads at once.
+const indexReadCount = 4
+
 // Replacement is a data object or a part of an index file that must be intact before its inputs are deleted.
 type Replacement struct {
 	ID                    format.ObjectID
@@ -32,11 +35,15 @@ type Replacement struct {
 func FindDamagedReplacements(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest, current *tree.Tree,
 ) (damaged []Replacement, err error) {
-	openRun := func(index int) tree.RunReader { return openRemoteRun(ctx, runtime, store, manifest.Runs[index]) }
-	if current != nil {
-		openRun = current.OpenRun
+	readers := make([]tree.RunReader, len(manifest.Runs))
+	for index, run := range manifest.Runs {
+		if current != nil {
+			readers[index] = current.OpenRun(index)
+		} else {
+			readers[index] = openRemoteRun(ctx, runtime, store, run)
+		}
 	}
-	replacements, err := listReplacements(manifest, openRun)
+	replacements, err := listReplacements(runtime, manifest, readers)
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +60,7 @@ func FindDamagedReplacements(
 	}
 	// keysByRun has the data objects to read, by their index in the run's object table.
 	keysByRun, isCorrupt := make([]map[int64]string, len(manifest.Runs)), map[string]bool{}
+	var partIndexes []int // indexes in replacements
 	for index, replacement := range replacements {
 		switch {
 		case isDamaged[index] || replacement.IsQuarantined:
@@ -63,17 +71,30 @@ func FindDamagedReplacements(
 			}
 			keysByRun[replacement.runIndex][replacement.objectIndex] = replacement.Key
 		default:
-			_, err := tree.FetchBucketPart(ctx, store, replacement.file, replacement.partIndex)
-			if isDamaged[index] = tree.IsDamage(err); err != nil && !isDamaged[index] {
-				return nil, err
-			}
+			partIndexes = append(partIndexes, index)
 		}
 	}
+	err = sched.RunConcurrently(runtime, indexReadCount, len(partIndexes), func(position int) error {
+		index := partIndexes[position]
+		_, err := tree.FetchBucketPart(ctx, store, replacements[index].file, replacements[index].partIndex)
+		if isDamaged[index] = tree.IsDamage(err); isDamaged[index] {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	loader := tree.NewLoader(runtime, store, 0)
 	for runIndex, keys := range keysByRun {
 		if len(keys) > 0 && err == nil {
-			sessions := tree.NewSessionIterator([]tree.RunReader{openRun(runIndex)}, format.GetRange(manifest), "")
-			err = findCorruptObjects(ctx, tree.NewLoader(runtime, store, 0), sessions, keys, isCorrupt)
+			sessions := tree.NewSessionIterator([]tree.RunReader{readers[runIndex]}, format.GetRange(manifest), "")
+			err = findCorruptObjects(ctx, loader, sessions, keys, isCorrupt)
 		}
+		readers[runIndex] = tree.RunReader{} // releases its buffers
+	}
+	if err == nil {
+		err = loader.Run(ctx)
 	}
 	for index, replacement := range replacements {
 		if isDamaged[index] || isCorrupt[replacement.Key] {
@@ -84,6 +105,7 @@ func FindDamagedReplacements(
 }
 
 // findCorruptObjects verifies the extents that sessions, which iterates over one run, has in the objects with keys.
+// The caller runs loader for the last batch.
 func findCorruptObjects(
 	ctx context.Context, loader *tree.Loader, sessions *tree.SessionIterator, keys map[int64]string,
 	isCorrupt map[string]bool,
@@ -106,15 +128,13 @@ func findCorruptObjects(
 			}
 		}
 	}
-	if sessions.Err != nil {
-		return sessions.Err
-	}
-	return loader.Run(ctx)
+	return sessions.Err
 }
 
-// listReplacements omits the objects that a later compaction has replaced in turn.
+// listReplacements omits the objects that a later compaction has replaced in turn. To release their buffers, it clears
+// the readers in which it has found no data object.
 func listReplacements(
-	manifest *format.Manifest, openRun func(index int) tree.RunReader,
+	runtime sched.Runtime, manifest *format.Manifest, readers []tree.RunReader,
 ) (replacements []Replacement, err error) {
 	unconfirmed := format.ListUnconfirmedReplacements(manifest)
 	isUnconfirmed := func(id format.ObjectID) bool {
@@ -132,24 +152,30 @@ func listReplacements(
 			}
 		}
 	}
-	for index, run := range manifest.Runs {
+	objectsByRun := make([][]Replacement, len(readers))
+	err = sched.RunConcurrently(runtime, indexReadCount, len(readers), func(index int) error {
+		run := manifest.Runs[index]
 		mayListObjects := func(written *formatpb.Replacements) bool {
 			return !format.PrecedesReplacements(format.GetFileID(run.File), written)
 		}
-		if err != nil || !slices.ContainsFunc(unconfirmed, mayListObjects) {
-			continue
+		if !slices.ContainsFunc(unconfirmed, mayListObjects) {
+			return nil
 		}
-		err = openRun(index).VisitObjects(func(objectIndex int64, object format.Object) {
+		err := readers[index].VisitObjects(func(objectIndex int64, object format.Object) {
 			if isUnconfirmed(object.ID) {
-				replacements = append(replacements, Replacement{
+				objectsByRun[index] = append(objectsByRun[index], Replacement{
 					ID: object.ID, Key: object.ID.GetDataKey(), size: object.Size,
 					runIndex: index, objectIndex: objectIndex,
 					IsData: true, IsQuarantined: format.IsQuarantined(run, object.ID),
 				})
 			}
 		})
-	}
-	return replacements, err
+		if len(objectsByRun[index]) == 0 {
+			readers[index] = tree.RunReader{}
+		}
+		return err
+	})
+	return append(replacements, slices.Concat(objectsByRun...)...), err
 }
 
 // RebuildReplacements stores the data objects with ids again, which are unconfirmed replacements of manifest.

@@ -74,6 +74,46 @@ func TestAncestorKeysDoNotWaitForFence(t *testing.T) {
 	})
 }
 
+func TestSearchConfirmsReplacementsWithConcurrentReads(t *testing.T) {
+	const runCount, getLatency = 32, 50 * time.Millisecond
+	runClusterTest(t, replacementEraseDeadline, func(c *testCluster) {
+		for range minIdleRunCount {
+			c.appendToSessions(8, 2000)
+			c.Flush()
+		}
+		indexKey := format.GetFileID(c.Partitions[0].GetManifest().Runs[0].File).GetIndexKey(1)
+		for len(c.Partitions[0].GetManifest().Runs) > 1 {
+			c.AdvanceTime(100 * time.Millisecond)
+		}
+		c.runWithoutMaintainers(func() {
+			for range runCount {
+				c.appendToSessions(8, 10)
+				c.Flush()
+			}
+			c.Check(c.Store.Put(context.Background(), indexKey, []byte("ancestor")))
+			c.Split(0)
+			for _, half := range c.Partitions[:2] {
+				c.Check(half.Publish())
+			}
+			maintainer := NewMaintainer(c.getOptions(), c.Partitions[0])
+			c.AdvanceTime(maintainer.options.schedule.CheckInterval)
+			current, err := c.Partitions[0].AcquireTree(context.Background())
+			c.Check(err)
+			defer current.Release()
+			c.Store.SetGetHook(func(string) { c.AdvanceTime(getLatency) })
+			defer c.Store.SetGetHook(nil)
+			startTime := c.Runtime.Elapsed()
+			c.Check(maintainer.collector.searchOrphans(context.Background(), current))
+			if roundTripCount := int((c.Runtime.Elapsed() - startTime) / getLatency); roundTripCount > runCount/2 {
+				t.Errorf("the search made %d sequential GETs, expected at most %d", roundTripCount, runCount/2)
+			}
+			if len(c.ListObjects(indexKey)) > 0 {
+				t.Errorf("the parent's unreferenced key %q remains after the search", indexKey)
+			}
+		})
+	})
+}
+
 func TestOwnOrphanIsListedAlthoughEachSearchFindsAncestorKeys(t *testing.T) {
 	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
 		c.runWithoutMaintainers(func() {
