@@ -22,6 +22,16 @@ func TestErasureMeetsDeadlineWithSplitEveryTwoSeconds(t *testing.T) {
 	runRepeatedSplits(t, func(s *scenario) time.Duration { return period - s.scheduler.Elapsed()%period })
 }
 
+func TestErasureMeetsDeadlineDuringSplitsWithHighStoreLatency(t *testing.T) {
+	if !*checksKnownBugs {
+		t.Skip("the known issue split-misses-short-erase-deadline needs -known-bugs")
+	}
+	runRepeatedSplits(t, func(s *scenario) time.Duration {
+		s.store.latency = 120 * time.Millisecond
+		return s.random.drawDuration(time.Second, 3*time.Second)
+	})
+}
+
 func runRepeatedSplits(t *testing.T, getPause func(*scenario) time.Duration) {
 	runScenario(t, func(s *settings) {
 		useShortErasure(s)
