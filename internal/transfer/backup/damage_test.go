@@ -194,6 +194,7 @@ func TestPruneKeepsABackupWithANewerStateOfOnePartition(t *testing.T) {
 	f.createBackupOf(source)
 	newest := f.createBackupOf(source)
 
+	f.backdateObjects()
 	result := f.pruneBackups(PruneOptions{KeepCount: 1}, complete.ID, newest.ID)
 	if len(result.Problems) != 1 || !strings.Contains(result.Problems[0], complete.ID) {
 		t.Fatalf("the problems are %q; expected one that names backup %s", result.Problems, complete.ID)

@@ -219,6 +219,8 @@ func TestFirstBackupOmitsOnlyThePartitionWithoutAManifest(t *testing.T) {
 	if err != nil || len(lostRanges) != 1 || lostRanges[lostRange] == nil || len(restored.Problems) > 0 {
 		t.Fatalf("lost ranges = %v, %v, problems = %q; expected only %v", lostRanges, err, restored.Problems, lostRange)
 	}
-	f.pruneBackups(PruneOptions{KeepCount: 1}, f.createBackup().ID)
+	id := f.createBackup().ID
+	f.backdateObjects()
+	f.pruneBackups(PruneOptions{KeepCount: 1}, id)
 	f.requireRestore(LatestID, f.exportSessions(f.Store))
 }
