@@ -12,8 +12,13 @@ import (
 
 // checkMonitoring scrapes the documented cluster with a metrics token.
 func checkMonitoring(t *testing.T, s *shell) {
-	const metricsCurl = curl + `-H "Authorization: Bearer $(cat prometheus.token)" https://127.0.0.1:7401`
+	const tokenCurl = curl + `-H "Authorization: Bearer $(cat prometheus.token)" https://`
+	const metricsCurl = tokenCurl + "127.0.0.1:7401"
 	s.expectSuccess("qcommit credentials add-token prometheus --role metrics --expires-in 90d > prometheus.token", "")
+	// Each node reloads the tokens on its own schedule, and the commands below go to any leader.
+	for _, address := range []string{"127.0.0.1:7411", "127.0.0.1:7421", "127.0.0.1:7451"} {
+		s.expectSuccess("until "+tokenCurl+address+"/metrics; do sleep 0.1; done", "")
+	}
 	metrics := s.expectSuccess("until "+metricsCurl+"/metrics; do sleep 0.1; done", "")
 	s.expectFailure(metricsCurl+`/v1/read -d '{"session_id":"tenant-a/chat-1"}'`, "permission_denied")
 	s.expectFailure(metricsCurl+"/v1/status", "permission_denied")

@@ -86,9 +86,12 @@
     - start: {}
     - wait_for_attempt_count: 6
     - expect_traffic: {attempts: [{}, {}, {}, {min_delay_ms: 49}, {min_delay_ms: 99}, {min_delay_ms: 199}]}
+    # All calls follow a request that is unanswered for one backoff, so they start when that has its maximum.
+    - wait_for_attempt_count: 3
     - start: {session: "s#", count: 500}
+    - wait_for_attempt_count: 5
     - sleep: 1s
-    - expect_traffic: {attempt_count: [0, 10]}
+    - expect_traffic: {attempt_count: [5, 10]}
     - set_leader: 1
     - wait_for_results: {}
     - expect_traffic: {attempt_count: [500, 505]}
@@ -99,10 +102,11 @@
     - set_replicas: [0]
     - respond: [{error: unavailable, is_repeated: true}]
     - start: {}
-    - wait_for_attempt_count: 6
+    - wait_for_attempt_count: 9
     - start: {session: "s#", count: 500}
+    - wait_for_attempt_count: 11
     - sleep: 1s
-    - expect_traffic: {attempt_count: [6, 16]}
+    - expect_traffic: {attempt_count: [11, 16]}
     - respond: []
     - wait_for_results: {}
 
