@@ -5,4 +5,4 @@
 - **Cause:** Only a connection named its token for that queue, and a gateway has separate connections for eight.
 - **Fix:** On the shared connections each write names its token, as queries already did, and the leader selects the queue by that name.
 - **Cost:** A few bytes and allocations per such write. A leader of 0.3.0 ignores the name.
-- **Test:** `TestTokensThatShareAForwarderHaveTheirOwnQueues`
+- **Test:** `TestTokensThatShareAForwarderHaveTheirOwnQueues`. It fails if either the gateway or the forwarder omits the name.

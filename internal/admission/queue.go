@@ -79,7 +79,7 @@ type Waiter[T any] struct {
 //     urgent request and round-robin by client, so that the delay is divided between clients of high and low rates.
 //     The most urgent one expires first. After a quarter of its timeout it also takes the round-robin turns, but
 //     leaves them to an oldest request that has waited for less than a quarter of its own. Once the backlog has had
-//     refusals, the most urgent one is the oldest, and round-robin keeps its turns.
+//     refusals, the most urgent one is the oldest, and round-robin keeps its turns. A quiet client always does.
 //     A request that has already had its turn (Request.IsResumed) comes first.
 //  4. A request expires unless it can be finished within three quarters of its timeout. The group's throughput
 //     predicts the execution time, which counts for at most half of it.
@@ -415,23 +415,29 @@ func selectClient[T any](now time.Duration, group *owner) *owner {
 	group.isRoundRobinNext = !isRoundRobin
 	oldest := group.arrivals.Front().Value.(*Waiter[T])
 	// With an excess no order serves every request, and short timeouts must not displace long ones or quiet clients.
-	urgent := oldest
-	if first := group.expiries[0]; !group.throughput.hasExcess {
+	urgent, first := oldest, group.expiries[0]
+	if !group.throughput.hasExcess {
 		urgent = first.waiter.(*Waiter[T])
-		// Round-robin would serve new requests while old ones expire.
-		if isRoundRobin && isNearExpiry(now, urgent.arrivalTime, first.time) {
-			if isNearExpiry(now, oldest.arrivalTime, group.expiries[oldest.groupHeapIndex].time) {
-				return urgent.client
-			}
-			return oldest.client // The order of expiry alone would starve a long timeout.
-		}
 	}
 	if !isRoundRobin {
 		return urgent.client
 	}
 	client := group.waiting.Front().Value.(*owner)
 	group.waiting.MoveToBack(client.element)
-	return client
+	switch {
+	case group.throughput.hasExcess || isQuietClient(client) || !isNearExpiry(now, urgent.arrivalTime, first.time):
+		return client
+	case isNearExpiry(now, oldest.arrivalTime, group.expiries[oldest.groupHeapIndex].time):
+		return urgent.client // Round-robin would serve new requests while old ones expire.
+	default:
+		return oldest.client // The order of expiry alone would starve a long timeout.
+	}
+}
+
+// isQuietClient reports whether client has less than a quarter of an equal part of its group's waiting requests.
+func isQuietClient(client *owner) bool {
+	group := client.parent
+	return 4*client.waiting.Len()*group.waiting.Len() < group.arrivals.Len()
 }
 
 // isNearExpiry reports whether a request has waited for a quarter of its timeout, after which rule 4 may refuse it.

@@ -253,3 +253,23 @@ func TestBacklogWithShortTimeoutsDoesNotStarveLongTimeout(t *testing.T) {
 		t.Errorf("the quiet request still waits after %d admissions", 2*backlogLength)
 	}
 }
+
+func TestQuietClientKeepsItsTurnBesideUrgentBacklog(t *testing.T) {
+	const busyClientCount, backlogLength, busyTimeout = 3, 90, 4 * time.Second
+	for _, quietTimeout := range []time.Duration{busyTimeout, time.Hour} {
+		q := NewQueue[string](1, 100)
+		for index := range backlogLength {
+			key := Key{Client: index % busyClientCount}
+			q.Enqueue(0, Request{Key: key, Cost: 1, Size: 1, Timeout: busyTimeout}, "busy")
+		}
+		const now = busyTimeout / 2
+		quiet := q.Enqueue(now, Request{Key: Key{Client: "quiet"}, Cost: 1, Size: 1, Timeout: quietTimeout}, "quiet")
+		const admissionCount = 2 * (busyClientCount + 1)
+		for range admissionCount {
+			q.Release(q.Dequeue(now).Grant)
+		}
+		if !quiet.Grant.IsHeld() {
+			t.Errorf("the quiet request with timeout %v still waits after %d admissions", quietTimeout, admissionCount)
+		}
+	}
+}
