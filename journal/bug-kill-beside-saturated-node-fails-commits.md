@@ -23,5 +23,19 @@
 
 The dropped attempt's gain is within the noise, and the delay prevents [a cycle that VMs showed](saturated-nodes.md#100-vms-of-2-cores).
 
-**Open:** In a later build, 3 of about 200 seeds fail, both with and without [the turns for an older request](bug-short-timeouts-starve-quiet-client.md).
-Two fail 37 to 107 of 71,000 calls. In the third, the saturated node inherits all 4 partitions. The cause is unknown.
+## Three races of the failover
+
+In a later build, 3 of 240 seeds failed. Their traces showed three rare races, which no order of admission covers.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| The elections took up to 1 s, and 107 calls failed | An append of the killed leader reached the saturated follower 140 ms after the disconnect, so raft followed that leader again. A second disconnect in the same iteration was compared with the replica's outdated copy of the leader ID, and ignored. The follower then ignored vote requests for 450 ms. | A disconnect is compared with raft's own leader ID | `TestDisconnectInTheIterationOfALateMessageStartsAnElection` |
+| The saturated node won all 4 elections | Appends that arrived after the disconnect ended the other follower's campaigns | Like heartbeats, appends of that term are ignored for 100 ms after the disconnect | `TestAppendIsStaleOnlyShortlyAfterADisconnect` |
+| Partitions changed their leader up to 7 times in 2.5 s, and 42 calls failed | The winner reported itself as the leader during its transfer to the planned successor. The controller made it the target, so the successor transferred back, and the delayed reports repeated that. | A winner reports that it leads only once that transfer has failed or is ruled out | `TestSuccessorDoesNotTransferBackToInterimLeader` |
+
+- **Open:** Those three seeds pass, but 1 of 480 (seed 450) still has 14 refusals. Its elections are timely. The other follower then has a backlog
+  for over 2 s, in which the saturated node receives no leadership. That matches the delay of the dropped attempt above.
+- **Cost:** A follower whose connection to a live leader is reset takes no append for 100 ms. The controller learns of a winner later if its
+  successor does not answer (3 ticks) or the transfer fails (4 more). The winner serves as before.
+- **Failed attempts:** Comparing an append with the current term also ignored the new leader for 100 ms. The 480 seeds ran with
+  that version, and 122 of them were repeated with the final one, with the same results. Extending the 100 ms by the last round trip to the leader. The append of the first race was still 11 ms too late.

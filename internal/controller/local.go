@@ -184,7 +184,8 @@ func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
 		snapshots = append(snapshots, replicaSnapshot{partition: partitionReport, report: &controllerpb.GroupReport{
 			FirstHash: partitionReport.FirstHash, LastHash: partitionReport.LastHash, Depth: partitionReport.Depth,
 			Membership: group.GetCommittedMembership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
-			IsLeading: group.IsLeading() || group.IsBlocked(),
+			// The controller would make an interim leader the target, and its successor would transfer back to it.
+			IsLeading: group.IsLeading() && !group.IsInterimLeader() || group.IsBlocked(),
 			LastIndex: status.LastIndex, WaitReason: status.WaitReason,
 			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
 			LastTerm: status.LastTerm, UnappliedMembership: status.UnappliedMembership,

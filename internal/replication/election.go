@@ -30,8 +30,9 @@ type election struct {
 	// expectedEnd is timeouts.Election after this replica last gave up a leader.
 	expectedEnd  time.Duration
 	earlyPreVote earlyPreVote
-	// staleHeartbeatEnd is timeouts.PreVoteLifetime after the connection to the leader has closed.
-	staleHeartbeatEnd time.Duration
+	// staleMessageEnd is timeouts.PreVoteLifetime after the connection to the leader of disconnectTerm has closed.
+	staleMessageEnd time.Duration
+	disconnectTerm  uint64
 	// campaignCount and voteCount count pre-votes and votes since the last contact with a leader.
 	campaignCount, voteCount int
 	contacts                 contacts
@@ -169,23 +170,25 @@ func (e *election) handleDisconnect(nodeID uint64) {
 	case member == nil:
 	case e.state == raft.StateLeader:
 		e.node.ReportUnreachable(member.ReplicaId)
-	case member.ReplicaId == e.leaderID:
+	case member.ReplicaId == e.node.BasicStatus().Lead: // leaderID lacks the messages of this iteration.
 		e.forgetLeader()
-		e.staleHeartbeatEnd = e.host.Now() + timeouts.PreVoteLifetime
+		e.disconnectTerm = e.node.BasicStatus().GetTerm()
+		e.staleMessageEnd = e.host.Now() + timeouts.PreVoteLifetime
 	}
 }
 
-// isStaleHeartbeat reports whether message may have been in flight when the leader stopped. Each direction has
+// isStaleMessage reports whether message may have been in flight when the leader stopped. Each direction has
 // its own connection, so it can arrive after the disconnect, and it would end this replica's campaign.
-func (e *election) isStaleHeartbeat(message *raftpb.Message) bool {
-	return e.leaderID == raft.None && message.GetTerm() == e.term && e.host.Now() < e.staleHeartbeatEnd
+func (e *election) isStaleMessage(message *raftpb.Message) bool {
+	isFromLeader := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgApp
+	return isFromLeader && e.host.Now() < e.staleMessageEnd && message.GetTerm() == e.disconnectTerm
 }
 
 // forgetLeader lets this replica grant pre-votes. A false positive is harmless, because the other
 // follower rejects them while it receives messages from the leader.
 func (e *election) forgetLeader() {
+	e.startTimer(e.node.BasicStatus().Lead)
 	e.group.failOnError(e.node.ForgetLeader())
-	e.startTimer(e.leaderID)
 	e.expectedEnd = e.host.Now() + timeouts.Election
 	e.stepEarlyPreVote()
 	e.group.Wake()

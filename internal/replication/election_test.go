@@ -56,6 +56,35 @@ func TestFollowersCampaignInTargetOrderAfterADisconnect(t *testing.T) {
 	}
 }
 
+func TestDisconnectInTheIterationOfALateMessageStartsAnElection(t *testing.T) {
+	f, e := newFollowerElection(t, 2)
+	f.target = Target{Nodes: []TargetNode{{ID: 1}, {ID: 2}, {ID: 3}}, LeaderNodeID: 1}
+	f.leaderID = raft.None // Only the end of the iteration copies it from raft.
+	e.handleDisconnect(1)
+	if leaderID := f.node.BasicStatus().Lead; leaderID != raft.None || e.deadline != f.now {
+		t.Errorf("the leader is %d and the campaign starts after %v, expected no leader and no delay",
+			leaderID, e.deadline-f.now)
+	}
+}
+
+func TestAppendIsStaleOnlyShortlyAfterADisconnect(t *testing.T) {
+	f, e := newFollowerElection(t, 2)
+	requireStaleness := func(term uint64, expected bool) {
+		t.Helper()
+		message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), Term: &term}
+		if isStale := e.isStaleMessage(message); isStale != expected {
+			t.Errorf("isStaleMessage is %t for an append of term %d", isStale, term)
+		}
+	}
+	requireStaleness(f.term, false)
+	e.handleDisconnect(1)
+	requireStaleness(f.term, true)
+	f.term++ // The replica votes for the next leader.
+	requireStaleness(f.term, false)
+	f.now += timeouts.PreVoteLifetime
+	requireStaleness(f.term-1, false)
+}
+
 func TestEarlyPreVoteIsGrantedOnceTheLeaderIsLost(t *testing.T) {
 	for age, expected := range map[time.Duration]bool{
 		timeouts.PreVoteLifetime - 1: true, timeouts.PreVoteLifetime: false,

@@ -268,9 +268,6 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		if wire.Term >= g.term && wire.Commit > g.getLogEnd().index && !g.node.HasReady() {
 			g.failOnError(fmt.Errorf("%w: the leader has an acknowledgment of index %d", ErrOldDisk, wire.Commit))
 		}
-		if g.election.isStaleHeartbeat(message) {
-			return
-		}
 		// Entries that raft has not handed to the log yet are committed by a later message.
 		wire.Commit = min(wire.Commit, g.getLogEnd().index)
 	case raftpb.MsgAppResp:
@@ -288,6 +285,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 	}
 	if message.GetType() == raftpb.MsgPreVote {
 		g.election.stepPreVote(message)
+		return
+	}
+	if g.election.isStaleMessage(message) {
 		return
 	}
 	g.election.recordMessage(p, message)

@@ -67,6 +67,8 @@ type reconfigurer struct {
 	blockedTickCount int
 	// successorID is the follower that should have won the election of this term, or 0.
 	successorID uint64
+	// successorTransferTerm is the last term in which this replica started a transfer to such a follower.
+	successorTransferTerm uint64
 }
 
 // SetTarget sets the placement to which this replica moves the group whenever it leads.
@@ -215,8 +217,18 @@ func (r *reconfigurer) tryTransferToSuccessor(successor *rpb.Member) {
 	}
 	if r.isEligibleLeader(successor) && r.isInTarget(successor.NodeId) && r.knowsMembership(successor) &&
 		!f.isApplyBlocked && !r.host.getMemberPeer(successor).health.isWorse {
+		r.successorTransferTerm = r.term
 		r.transferLeadership(successor)
 	}
+}
+
+// IsInterimLeader reports whether the replica has won an election, and awaits the report of the planned successor or
+// the end of the transfer to it.
+func (g *Group) IsInterimLeader() bool { return g.reconfigurer.isInterimLeader() }
+
+func (r *reconfigurer) isInterimLeader() bool {
+	isAwaitingReport := r.successorID != 0 && r.followers.tickCount <= lagTicks
+	return r.isLeading && (isAwaitingReport || r.successorTransferTerm == r.term && !r.CanPropose())
 }
 
 // knowsMembership reports whether member has reported the current membership. raft does not campaign before it has
