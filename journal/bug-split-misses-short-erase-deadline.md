@@ -15,7 +15,7 @@ Partly fixed. The rest is the known issue `split-misses-short-erase-deadline`.
   60 ms failed in 6 of 58 seeds before, and in none of 57 afterwards.
 - **Still open:** seed 4002923 fails in the same replay. Its second search finds the object 0.7 s before the deadline, but must still
   publish an edit and confirm the publication. The number of sequential store calls after a split does not shrink with the deadline.
-  With a latency of 120 ms, the scenario fails in 6 of 6 seeds.
+  With a latency of 120 ms, the scenario fails in 6 of 6 seeds. With its own 60 ms, it fails in 1 of 120, and in 2 without the fix.
 - **Failed attempts:** deleting an ancestor's keys concurrently with their edit passed only one of the two seeds, with or without the
   fix, and lets a leader delete without having committed anything. Comparing all keys in one batch, as the default layout does, passed
   neither seed alone. With the fix it passed both, but deleted the object of seed 4002923 0.2 s late, between two checks.

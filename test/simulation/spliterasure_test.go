@@ -26,10 +26,14 @@ func TestErasureMeetsDeadlineDuringSplitsWithHighStoreLatency(t *testing.T) {
 	if !*checksKnownBugs {
 		t.Skip("the known issue split-misses-short-erase-deadline needs -known-bugs")
 	}
-	runRepeatedSplits(t, func(s *scenario) time.Duration {
-		s.store.latency = 120 * time.Millisecond
-		return s.random.drawDuration(time.Second, 3*time.Second)
-	})
+	for _, latency := range []time.Duration{30 * time.Millisecond, 120 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			runRepeatedSplits(t, func(s *scenario) time.Duration {
+				s.store.latency = latency
+				return s.random.drawDuration(time.Second, 3*time.Second)
+			})
+		})
+	}
 }
 
 func runRepeatedSplits(t *testing.T, getPause func(*scenario) time.Duration) {

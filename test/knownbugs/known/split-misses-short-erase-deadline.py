@@ -1,12 +1,12 @@
 """In the simulation, a partition splits five times, the erase deadline is 10 s, and store calls take 60 to 240 ms.
-With --control they take half as long."""
+With --control they take a quarter as long."""
 
 from harness import IS_CONTROL, run_script
 from simulation_seeds import find_failure
 
 
 def run_scenario(workspace):
-    suffix = "DuringRepeatedSplits" if IS_CONTROL else "DuringSplitsWithHighStoreLatency"
+    suffix = "DuringSplitsWithHighStoreLatency/" + ("30ms" if IS_CONTROL else "120ms")
     return find_failure(workspace, "after the erase deadline", f"TestErasureMeetsDeadline{suffix}", "-known-bugs")
 
 
