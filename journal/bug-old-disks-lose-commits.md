@@ -24,3 +24,5 @@ which is within the fault model, to detect some rollbacks of all disks, which ar
 
 A proof is still false if neither the bucket nor the reachable voter has recorded any later boot. To those two, the start equals a restart
 beside a dead node, which must be served. `TestUnwitnessedRollbackWithFalseProofLosesEntry` has the counterexample.
+The script loses a commit from a store outage while its only remaining holder is down: with two snapshots of a clean shutdown
+(`--variant two-disks`), and with one snapshot that includes the position file (`--variant one-disk`).

@@ -10,3 +10,5 @@
 - **Not fixable:** running nodes that reach neither the store nor the survivor see what they would see in a store outage beside one dead
   node, in which they must serve.
 - **Tests:** `TestRevokedNodesDoNotServeWhileTheyCannotReadTheirRecords`, `TestPausedNodesResumeInStoreOutage`.
+- **Also open:** a cluster that `init --restore --force` replaces while it reaches neither the store nor the new nodes (the script's `--variant restore`),
+  and copies of all disks with the same addresses in another network (`--variant cloned-disks`). Both return a deleted session and acknowledge commits.

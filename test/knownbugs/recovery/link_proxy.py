@@ -27,11 +27,22 @@ def find_socket_owner(local_port, remote_port):
     return None
 
 
+class ClonedNode(Node):
+    """Runs on data_directory and advertises the address of original, whose proxy routes to it within segment."""
+
+    def __init__(self, original, data_directory, segment):
+        self.segment = segment
+        super().__init__(original.workspace, os.path.basename(data_directory), original.store_url, original.flags)
+        original.clones_by_segment[segment] = self
+        ProxiedNode.instances.append(self)
+
+
 class ProxiedNode(Node):
     instances = []
 
     def __init__(self, workspace, name, store_url, flags=(), segment=0):
         self.segment, self.proxy_port = segment, allocate_port()
+        self.clones_by_segment = {}
         self.advertised_address = f"127.0.0.1:{self.proxy_port}"
         self.listener = socket.create_server(("127.0.0.1", self.proxy_port))
         super().__init__(workspace, name, store_url, [*flags, "--advertise", self.advertised_address])
@@ -45,20 +56,21 @@ class ProxiedNode(Node):
     def handle_connection(self, client, client_address):
         try:
             owner = find_socket_owner(client_address[1], self.proxy_port)
-            server = socket.create_connection(("127.0.0.1", int(self.address.split(":")[1])))
+            target = self.clones_by_segment.get(owner.segment, self) if owner else self
+            server = socket.create_connection(("127.0.0.1", int(target.address.split(":")[1])))
         except OSError:
             client.close()
             return
         for connection in (client, server):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        threading.Thread(target=self.copy_data, args=(server, client, owner), daemon=True).start()
-        self.copy_data(client, server, owner)
+        threading.Thread(target=self.copy_data, args=(server, client, owner, target), daemon=True).start()
+        self.copy_data(client, server, owner, target)
 
-    def copy_data(self, source, destination, owner):
+    def copy_data(self, source, destination, owner, target):
         has_dropped_data = False
         try:
             while data := source.recv(1 << 16):
-                if owner and owner.segment != self.segment:
+                if owner and owner.segment != target.segment:
                     has_dropped_data = True
                 elif has_dropped_data:
                     break
