@@ -93,3 +93,61 @@ func TestDroppedCreationDoesNotConflictWithSecondCreation(t *testing.T) {
 		}
 	})
 }
+
+func TestReplacementConflictsWithErasure(t *testing.T) {
+	newRecord := func(flags logentry.Flags, head logentry.Head) (record logentry.Record) {
+		record.Flags, record.Head = flags, head
+		if !head.IsDeleted {
+			record.MessageCount = 2
+		}
+		return record
+	}
+	const removal = logentry.HasRemoval
+	rewritten := logentry.Head{Version: 7, RewriteVersion: 7, NextIndex: 2}
+	creation, replacement := newRecord(0, rewritten), newRecord(removal, rewritten)
+	trim := newRecord(removal, logentry.Head{Version: 7, RewriteVersion: 2, FirstIndex: 3, NextIndex: 5})
+	firstAppend := newRecord(0, logentry.Head{Version: 7, RewriteVersion: 2, NextIndex: 2})
+	trimmedCreation := newRecord(removal, logentry.Head{Version: 7, RewriteVersion: 7, FirstIndex: 1, NextIndex: 2})
+	laterReplacement := newRecord(removal, logentry.Head{Version: 8, RewriteVersion: 8, NextIndex: 2})
+	deletion := newRecord(removal|logentry.IsDelete, logentry.Head{Version: 6, RewriteVersion: 6, IsDeleted: true})
+	for name, test := range map[string]struct {
+		records        []logentry.Record
+		historyVersion uint64
+		isConflict     bool
+	}{
+		"replacement":                 {[]logentry.Record{replacement}, 100, true},
+		"trim of all older messages":  {[]logentry.Record{trim}, 100, true},
+		"append to an empty session":  {[]logentry.Record{firstAppend}, 100, true},
+		"dropped delete and creation": {[]logentry.Record{deletion, creation}, 100, true},
+		"possibly flushed delete":     {[]logentry.Record{deletion, creation}, 0, false},
+		"delete":                      {[]logentry.Record{deletion}, 100, false},
+		"creation":                    {[]logentry.Record{creation}, 100, false},
+		"creation with a trim":        {[]logentry.Record{trimmedCreation}, 100, false},
+		"creation and replacement":    {[]logentry.Record{creation, laterReplacement}, 100, false},
+	} {
+		session := &Session{KeptEndIndex: test.records[0].Head.NextIndex}
+		for _, record := range test.records {
+			session.addRecord(1, &record)
+		}
+		manifest := &format.Manifest{LastVersion: 5}
+		format.StartHistory(manifest, test.historyVersion)
+		conflict := session.DescribeConflict(format.Head{}, manifest)
+		if (conflict != "") != test.isConflict {
+			t.Errorf("%s: DescribeConflict = %q, expected a conflict: %t", name, conflict, test.isConflict)
+		}
+	}
+}
+
+func TestSnapshotReplacementConflictsWithErasure(t *testing.T) {
+	for previous, isConflict := range map[format.Head]bool{
+		{}:                            false,
+		{Version: 2, IsDeleted: true}: false,
+		{Version: 2, NextIndex: 1}:    true,
+	} {
+		head := format.Head{Version: 7, RewriteVersion: 7, NextIndex: 1}
+		session := newSnapshotSession(&bucket.PendingSession{Head: head, PreviousHead: previous}, nil)
+		if conflict := session.DescribeConflict(format.Head{}, &format.Manifest{}); (conflict != "") != isConflict {
+			t.Errorf("PreviousHead %+v: DescribeConflict = %q, expected a conflict: %t", previous, conflict, isConflict)
+		}
+	}
+}

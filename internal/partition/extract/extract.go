@@ -130,6 +130,10 @@ type Session struct {
 	writes []headID
 	// firstLiveWrite is the oldest write that no delete follows, or the zero value.
 	firstLiveWrite headID
+	// hasPreviousHead is true if the session is known to have existed before the first of writes.
+	hasPreviousHead bool
+	// firstDeleteVersion is the version of the oldest delete among writes, or 0.
+	firstDeleteVersion uint64
 	// commits have the bounds of their remaining messages.
 	commits []backlog.Commit
 	// readSnapshotCommits is nil, or reads the messages that precede commits, which end at snapshotEndIndex.
@@ -158,16 +162,27 @@ func (s *Session) OmitOutdatedMetadata(stored format.Head) (isOmitted bool) {
 	return true
 }
 
+// isExpectedInBucket reports whether the bucket had the session, and no delete in the logs can have removed it there.
+func (s *Session) isExpectedInBucket(manifest *format.Manifest) bool {
+	isFlushed := func(write headID) bool { return format.IsFlushedWrite(manifest, write.version, write.updateTime) }
+	if s.KeptEndIndex > s.Head.FirstIndex || isFlushed(s.firstLiveWrite) {
+		return true
+	}
+	if s.Head.IsDeleted || s.firstDeleteVersion != 0 && !format.IsDroppedVersion(manifest, s.firstDeleteVersion) {
+		return false
+	}
+	return s.hasPreviousHead || isFlushed(s.writes[0])
+}
+
 // DescribeConflict returns "" unless repeating the session's writes would undo later ones. stored is the head in
 // the bucket's manifest, or the zero value.
 func (s *Session) DescribeConflict(stored format.Head, manifest *format.Manifest) string {
 	isLater, first := s.isLaterHead(stored), s.firstLiveWrite
-	wasStored := s.KeptEndIndex > s.Head.FirstIndex || format.IsFlushedWrite(manifest, first.version, first.updateTime)
 	// If a restore has dropped the session's creation, a later rewrite version is that of a second creation.
 	isCreationDropped := first.version == s.Head.RewriteVersion && format.IsDroppedVersion(manifest, first.version)
 	isRewritten := stored.RewriteVersion > s.Head.RewriteVersion && !isCreationDropped
 	switch {
-	case isLater && stored.IsDeleted && !s.Head.IsDeleted, stored.Version == 0 && wasStored:
+	case isLater && stored.IsDeleted && !s.Head.IsDeleted, stored.Version == 0 && s.isExpectedInBucket(manifest):
 		return "the bucket no longer has the session"
 	case isLater && !stored.IsDeleted && s.HasRemoval:
 		return fmt.Sprintf("the bucket has version %d, which the logs lack, and which their removal could undo",
@@ -217,12 +232,22 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 	return reader.Err
 }
 
+// requiresPreviousHead reports whether r cannot be a session's creation, whose only possible removal is a trim
+// of its own messages.
+func requiresPreviousHead(r *logentry.Record) bool {
+	return r.Head.RewriteVersion < r.Head.Version || r.Head.NextIndex > uint64(r.MessageCount) ||
+		r.Flags&logentry.RemovesMetadata != 0 || r.Flags&logentry.HasRemoval != 0 && r.Head.FirstIndex == 0
+}
+
 // addRecord treats a delete, whose head has no messages, as a truncation from index 0.
 func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
 	firstIndex := r.Head.NextIndex - uint64(r.MessageCount)
+	if len(s.writes) == 0 {
+		s.hasPreviousHead = requiresPreviousHead(r)
+	}
 	s.writes = append(s.writes, headID{r.Head.Version, r.Head.UpdateTime})
 	if r.Flags&logentry.IsDelete != 0 {
-		s.firstLiveWrite = headID{}
+		s.firstLiveWrite, s.firstDeleteVersion = headID{}, cmp.Or(s.firstDeleteVersion, r.Head.Version)
 	} else if s.firstLiveWrite.version == 0 {
 		s.firstLiveWrite = s.writes[len(s.writes)-1]
 	}

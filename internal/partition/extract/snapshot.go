@@ -53,12 +53,15 @@ func newSnapshotSession(pending *bucket.PendingSession, log replicaSet) Session 
 		ID: pending.ID, Head: head, KeptEndIndex: pending.KeptEndIndex, log: log, snapshotEndIndex: head.NextIndex,
 		HasMetadataRemoval: previous.Metadata != "" && previous.Metadata != head.Metadata,
 		writes:             []headID{{head.Version, head.UpdateTime}},
+		hasPreviousHead:    previous.Version != 0 && !previous.IsDeleted,
 	}
 	session.HasRemoval = head.IsDeleted || session.HasMetadataRemoval ||
 		session.KeptEndIndex < previous.NextIndex || head.FirstIndex > previous.FirstIndex
-	if !head.IsDeleted {
+	if head.IsDeleted {
+		session.firstDeleteVersion = head.Version
+	} else {
 		session.firstLiveWrite = session.writes[0]
-		if previous.Version == 0 || previous.IsDeleted {
+		if !session.hasPreviousHead {
 			session.firstLiveWrite.version = head.RewriteVersion
 		}
 	}
