@@ -35,3 +35,13 @@ With `--healthy 10s --faults kill,partition,lost-disk,rolling-restart`, no run h
 | --- | --- | --- |
 | `bd29a1d` | 74, 101, 66 | 216, 291, 214 |
 | `7eec560` | 33, 74, 48 | 324, 354, 259 |
+
+After the changes to the request queue, the throttle and the elections, `benchmarks/local.sh --workload fleet --rate 30000 --duration 40s` had no
+error or violation. The p99 follows the steal time, so these runs cannot show a small cost.
+
+| Build | Median | p99 | Steal time in core-seconds |
+| --- | --- | --- | --- |
+| `86bef85` | 2.80, 1.99, 2.45 | 35.3, 5.4, 21.0 | 70, 1, 51 |
+| With those changes | 2.19, 2.18, 2.26 | 5.7, 20.2, 6.6 | 2, 55, 4 |
+| `86bef85`, on a busier host | 38, 1.9, 6.5 | 860, 5.2, 43 | 390, 0, 187 |
+| With the first half of the changes, on that host | 4.8, 17, 532 | 26, 8,782, 3,342 | 128, 565, 369 |

@@ -62,13 +62,16 @@ func (s *feedScan) writeChanges(ctx context.Context) error {
 }
 
 // countReceivedRuns returns the number of oldest runs that are known to have no version above version.
-func countReceivedRuns(runs []*formatpb.Run, version uint64) int {
-	for index, run := range slices.Backward(runs) {
-		if run.LastVersion != 0 && run.LastVersion <= version {
-			return index + 1
+func countReceivedRuns(runs []*formatpb.Run, version uint64) (runCount int) {
+	for index, run := range runs {
+		if run.LastVersion > version {
+			break
+		}
+		if run.LastVersion != 0 {
+			runCount = index + 1
 		}
 	}
-	return 0
+	return runCount
 }
 
 // scanSessions omits the sessions after lastID, unless that is empty.

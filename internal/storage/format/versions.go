@@ -9,7 +9,10 @@ func ExtendVersionInterval(merged, following *formatpb.Run) {
 	if following.CompleteAfterVersion > merged.LastVersion {
 		merged.CompleteAfterVersion = following.CompleteAfterVersion
 	}
-	merged.LastVersion = following.LastVersion
+	// 0 means unknown. A run without versions has the last version from the start of its upload, which can be outdated.
+	if following.LastVersion == 0 || following.LastVersion > merged.LastVersion {
+		merged.LastVersion = following.LastVersion
+	}
 }
 
 // HasAllChangesAfter reports whether manifest has an entry for each session that was changed or deleted after version.
