@@ -197,7 +197,7 @@ func runBinary(t *testing.T, arguments ...string) {
 
 func TestTokensOfReleasesKeepTheirRights(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"73c4f65", "51fb73e", "bd29a1d"} {
+	for _, commit := range []string{"73c4f65", "51fb73e", "bd29a1d", "b9f5e58"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			releaseDirectory, content := extractRelease(t, "testdata/release-"+commit+".tar.zst")
