@@ -139,15 +139,17 @@ func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID, c
 		return err
 	}
 	t.post(func() {
-		// Their checks report a gap, or publish a lost manifest again.
+		// Their checks report a gap, or store a lost manifest or index file again.
 		for _, p := range []*partition{t.partition, m.findPartition(id.Range.First)} {
 			if p != nil && p.flusher != nil {
 				p.lineage.requestCheck()
+				p.flusher.lineage.repair.dueAt = 0
 				p.group.Wake()
 			}
 		}
 	})
-	return fmt.Errorf("%w: it has neither %s nor a later manifest", errBucketOutdated, id.GetKey())
+	return fmt.Errorf("%w: it has neither %s nor a later manifest together with its newest index file or its copy",
+		errBucketOutdated, id.GetKey())
 }
 
 // retryBucketCheck repeats a failed check, because an error makes the caller repeat its upload or merge.

@@ -66,6 +66,7 @@ type leaderLineage struct {
 	// divergence, bucketGap and storeError are empty, or explain why the last check did not pass.
 	divergence, bucketGap, storeError string
 	confirmations                     []confirmation
+	repair                            publicationRepair
 }
 
 // confirmation waits for the check with a number.
@@ -215,7 +216,11 @@ func (p *partition) finishCheck(result checkResult) {
 	}
 	if f := p.flusher; f != nil && s.lastNumber >= f.lineage.firstNumber {
 		f.lineage.reportCheck(result)
-		f.lineage.releaseConfirmations(s.passedNumber == s.lastNumber && !result.isBehind, result.err)
+		isConfirmed := s.passedNumber == s.lastNumber && !result.isBehind
+		f.lineage.releaseConfirmations(isConfirmed, result.err)
+		if isConfirmed && !f.lineage.isSuspended() {
+			f.lineage.repair.startIfDue(&f.flushTerm, s.lastCheckAt)
+		}
 	}
 	p.group.Wake()
 }

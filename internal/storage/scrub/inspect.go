@@ -324,17 +324,24 @@ func (i *inspection) repairCachedObjects(ctx context.Context) (result error) {
 func (i *inspection) repairIndexParts(ctx context.Context) (result error) {
 	parts := getIndexParts(i.current.Manifest())
 	for _, key := range i.damagedIndexKeys {
-		data, err := i.options.Trees.ReadReplicatedPart(ctx, parts[key].file, parts[key].index)
-		if err == nil {
-			err = i.options.Store.Put(ctx, key, data)
+		if err := i.repairIndexPart(ctx, parts[key]); err != nil {
+			result = err
 		}
-		if err != nil {
-			result = fmt.Errorf("repair %s: %w", key, err)
-			continue
-		}
-		i.recordRepair(key)
 	}
 	return result
+}
+
+func (n *Node) repairIndexPart(ctx context.Context, part indexPart) error {
+	key := format.GetFileID(part.file).GetIndexKey(part.index)
+	data, err := n.options.Trees.ReadReplicatedPart(ctx, part.file, part.index)
+	if err == nil {
+		err = n.options.Store.Put(ctx, key, data)
+	}
+	if err != nil {
+		return fmt.Errorf("repair %s: %w", key, err)
+	}
+	n.recordRepair(key)
+	return nil
 }
 
 func (i *inspection) buildFindings(previous *Findings) *Findings {

@@ -241,7 +241,7 @@ func (s *Scrubber) loadNewestManifest(ctx context.Context, hashRange format.Hash
 	return newest.Manifest(), nil
 }
 
-func (s *Scrubber) recordRepair(key string) {
-	s.options.Logger.Warn("stored a damaged object again from a replica's copy", "key", key)
-	s.repairs.Inc()
+func (n *Node) recordRepair(key string) {
+	n.options.Logger.Warn("stored a damaged object again from a replica's copy", "key", key)
+	n.repairs.Inc()
 }
