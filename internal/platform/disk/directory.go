@@ -120,7 +120,7 @@ func (d *Directory) GetFreeBytes() (int64, error) {
 	if err := unix.Statfs(d.path, &status); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
+	return getAvailableBytes(&status), nil
 }
 
 func makeDirectoryDurably(path string) error {

@@ -29,6 +29,12 @@ func syncData(file *os.File) error {
 	}
 }
 
+// getAvailableBytes uses Frsize, the unit of the block counts. Bsize is the preferred transfer size, which is 256 times
+// as large on virtiofs.
+func getAvailableBytes(status *unix.Statfs_t) int64 {
+	return int64(status.Bavail * uint64(status.Frsize))
+}
+
 // IsVolatile reports whether the directory is on a filesystem in memory, where a sync has no effect.
 func (d *Directory) IsVolatile() bool {
 	var status unix.Statfs_t
