@@ -112,7 +112,7 @@ func (u *settingsUploader) writeIfMissing(
 		return false, nil
 	}
 	key := getSettingsKey(settings.Revision)
-	err = bucket.WriteSettings(ctx, u.runtime, u.store, key, clustermap.EncodeSettings(settings))
+	err = bucket.WriteSettings(ctx, u.store, key, clustermap.EncodeSettings(settings))
 	return err == nil, err
 }
 

@@ -37,15 +37,14 @@ type StoredSettings struct {
 	IsRedundant bool
 }
 
-// WriteSettings stores data at key and in its copy. The PUTs are concurrent, because a settings change awaits both.
-func WriteSettings(ctx context.Context, runtime sched.Runtime, store objstore.Store, key string, data []byte) error {
-	keys := []string{key, getSettingsCopyKey(key)}
-	return sched.RunConcurrently(runtime, len(keys), len(keys), func(index int) error {
-		if err := store.Put(ctx, keys[index], data); err != nil {
-			return fmt.Errorf("write %s: %w", keys[index], err)
+// WriteSettings stores data at key, and then in its copy. A copy without its original therefore proves a loss.
+func WriteSettings(ctx context.Context, store objstore.Store, key string, data []byte) error {
+	for _, key := range []string{key, getSettingsCopyKey(key)} {
+		if err := store.Put(ctx, key, data); err != nil {
+			return fmt.Errorf("write %s: %w", key, err)
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // ReadSettings uses the copy of a missing or corrupt revision. If neither is intact, it returns the revision with an

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -176,7 +175,7 @@ func ListBackups(ctx context.Context, repository objstore.Store) ([]Summary, err
 // publishState writes the settings and then the manifests under their original keys.
 func (r *record) publishState(ctx context.Context, store objstore.Store) error {
 	for key, data := range r.Settings {
-		if err := bucket.WriteSettings(ctx, sched.NewSystemRuntime(), store, key, data); err != nil {
+		if err := bucket.WriteSettings(ctx, store, key, data); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,7 @@ func TestFirstBackupUsesTheCopyOfDamagedSettings(t *testing.T) {
 		f, newestKey := newFixture(t), bucket.GetSettingsKey(2)
 		for _, key := range []string{bucket.GetSettingsKey(1), newestKey} {
 			content := binary.LittleEndian.AppendUint32([]byte(key), crc32.ChecksumIEEE([]byte(key)))
-			f.Check(bucket.WriteSettings(f.ctx, f.Runtime, f.Store, key, content))
+			f.Check(bucket.WriteSettings(f.ctx, f.Store, key, content))
 		}
 		expected := f.DamageObject(newestKey, damage)
 		created, err := readRecord(f.ctx, f.repository, f.createBackup().ID)
