@@ -1,14 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
-	"os"
 	"slices"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -109,18 +105,6 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 	return summary, err
 }
 
-// getStoreLocation returns the parts of a valid store URL that select its keys.
-func getStoreLocation(storeURL string) string {
-	location, rawQuery, _ := strings.Cut(storeURL, "?")
-	location = strings.TrimRight(location, "/")
-	query, _ := url.ParseQuery(rawQuery)
-	endpoint := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
-	if parsed, err := url.Parse(endpoint); err == nil && parsed.Host != "" {
-		location += " at " + parsed.Host + strings.TrimRight(parsed.Path, "/")
-	}
-	return location
-}
-
 func newBackupCommand() *cobra.Command {
 	var flags backupFlags
 	var options backup.CreateOptions
@@ -136,7 +120,7 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 			createBackup := func(
 				source, target objstore.Store, copyOptions backup.CopyOptions, progress *backup.Progress,
 			) (backup.Summary, error) {
-				options.CopyOptions, options.SourceLocation = copyOptions, getStoreLocation(flags.sourceURL)
+				options.CopyOptions = copyOptions
 				return backup.CreateBackup(command.Context(), source, target, options, progress)
 			}
 			summary, err := flags.runCopy(command, createBackup)
@@ -162,7 +146,7 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 	command.Flags().BoolVar(&options.VerifiesAll, "verify-all", false,
 		"also read all objects that earlier backups have copied, and replace damaged ones")
 	command.Flags().BoolVar(&options.IsSourceConfirmed, "confirm-source", false,
-		"state that --store is the cluster to back up, after a restore from these backups or in another store")
+		"state that --store is the cluster to back up; needed once after a restore from these backups or init --restore")
 	command.AddCommand(newBackupListCommand(), newBackupPruneCommand(), newBackupDeleteCommand())
 	command.AddCommand(newBackupRestoreCommand(), newBackupRestoreSessionsCommand(), newBackupMonitorCommand())
 	return command

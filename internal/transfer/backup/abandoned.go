@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // lastRestoreKey exists in a repository from a restore until the operator confirms that the source is still in use.
@@ -42,4 +44,15 @@ func checkSourceIsInUse(ctx context.Context, source, repository objstore.Store, 
 		return errAbandonedSource
 	}
 	return nil
+}
+
+// readPublicationTime returns the time of the last PUT of a manifest, by the store's clock.
+func readPublicationTime(ctx context.Context, source objstore.Store) (publicationTime time.Time, err error) {
+	err = objstore.ListAll(ctx, source, format.ManifestPrefix, func(object objstore.ObjectInfo) error {
+		if object.ModifiedTime.After(publicationTime) {
+			publicationTime = object.ModifiedTime
+		}
+		return nil
+	})
+	return publicationTime, err
 }

@@ -379,7 +379,7 @@ func TestMistakesAreRefusedWithoutAChange(t *testing.T) {
 	}
 	// A cluster that has replaced the first one in its store continues the backups.
 	f.Check(other.Put(f.ctx, bucket.GetClaimKey(summary.Cluster), nil))
-	_, err = CreateBackup(f.ctx, other, f.repository, CreateOptions{}, &Progress{})
+	_, err = CreateBackup(f.ctx, other, f.repository, CreateOptions{IsSourceConfirmed: true}, &Progress{})
 	f.Check(err)
 }
 

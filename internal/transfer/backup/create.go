@@ -20,10 +20,8 @@ type CreateOptions struct {
 	// VerifiesAll also reads and repairs all objects that the backup shares with the previous one.
 	VerifiesAll bool
 	// IsSourceConfirmed states that the source is still in use after a restore from the repository, or that it has
-	// replaced the backed-up cluster of another store.
+	// replaced the backed-up cluster.
 	IsSourceConfirmed bool
-	// SourceLocation identifies the endpoint, bucket and prefix of the source.
-	SourceLocation string
 }
 
 // CreateBackup adds a backup of the cluster in source to repository. It only reads source. Damaged objects are no
@@ -31,7 +29,7 @@ type CreateOptions struct {
 func CreateBackup(
 	ctx context.Context, source, repository objstore.Store, options CreateOptions, progress *Progress,
 ) (Summary, error) {
-	ownership, err := readSourceOwnership(ctx, source, options.SourceLocation)
+	ownership, err := bucket.ReadOwnership(ctx, source)
 	if err != nil {
 		return Summary{}, fmt.Errorf("source: %w", err)
 	}
@@ -39,7 +37,7 @@ func CreateBackup(
 		return Summary{}, errors.New("the source holds no qcommit cluster; expected the nodes' URL in --store, " +
 			"and that of the backups in --to")
 	}
-	repairedKeys, err := claimRepository(ctx, repository, ownership.Ownership)
+	repairedKeys, err := claimRepository(ctx, repository, ownership)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -52,8 +50,7 @@ func CreateBackup(
 	if err != nil {
 		return Summary{}, err
 	}
-	identity, err := checkSourceLocation(ctx, repository, entries, ownership, options.IsSourceConfirmed)
-	if err != nil {
+	if err := checkSourceCluster(ctx, repository, entries, ownership, options.IsSourceConfirmed); err != nil {
 		return Summary{}, err
 	}
 	previous, err := loadPreviousRecord(ctx, repository, entries)
@@ -73,7 +70,7 @@ func CreateBackup(
 		return Summary{}, err
 	}
 	created.Cluster, created.OriginID = ownership.GetOwner(), ownership.GetOriginID()
-	created.sourceIdentity, created.RepairedKeys = identity, append(repairedKeys, created.RepairedKeys...)
+	created.RepairedKeys = append(repairedKeys, created.RepairedKeys...)
 	if err := created.addSettings(ctx, source, previous); err != nil {
 		return Summary{}, err
 	}

@@ -5,30 +5,37 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
-func TestCloneIsRefusedInTheTargetOfItsOriginal(t *testing.T) {
-	f := newFixture(t)
-	createBackup := func(source objstore.Store, options CreateOptions) error {
-		_, err := CreateBackup(f.ctx, source, f.repository, options, &Progress{})
-		return err
+// A clone on a snapshot of the store has the URL, the objects and the times of a restore in the original store.
+func TestEveryNewClusterIDNeedsConfirmation(t *testing.T) {
+	for name, hasReadableRecord := range map[string]bool{"intact record": true, "corrupt record": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			createBackup := func(source objstore.Store, isConfirmed bool) error {
+				options := CreateOptions{IsSourceConfirmed: isConfirmed}
+				_, err := CreateBackup(f.ctx, source, f.repository, options, &Progress{})
+				return err
+			}
+			original, err := bucket.ReadClusterMarker(f.ctx, f.Store)
+			f.Check(err)
+			if id := f.createBackup().ID; !hasReadableRecord {
+				f.Check(f.repository.Put(f.ctx, recordPrefix+id, []byte("corrupt")))
+			}
+			clone := f.cloneStore(f.Store)
+			f.Check(clone.Put(f.ctx, bucket.GetClaimKey(original), nil))
+			f.Check(bucket.WriteClusterMarker(f.ctx, clone, bucket.ClusterMarker{ClusterID: 77, Generation: 9}))
+			f.requireError(createBackup(clone, false), "--confirm-source")
+			f.Check(createBackup(f.Store, false))
+			f.Check(createBackup(clone, true))
+			f.Check(createBackup(clone, false))
+			f.requireError(createBackup(f.Store, false), "another cluster")
+		})
 	}
-	original, err := bucket.ReadClusterMarker(f.ctx, f.Store)
-	f.Check(err)
-	clone := f.cloneStore(f.Store)
-	f.Check(createBackup(f.Store, CreateOptions{SourceLocation: "original"}))
-	f.Check(createBackup(clone, CreateOptions{SourceLocation: "clone"}))
-	f.Check(clone.Put(f.ctx, bucket.GetClaimKey(original), nil))
-	f.Check(bucket.WriteClusterMarker(f.ctx, clone, bucket.ClusterMarker{ClusterID: 77, Generation: 9}))
-	f.requireError(createBackup(clone, CreateOptions{SourceLocation: "clone"}), "another cluster")
-	f.Check(createBackup(f.Store, CreateOptions{SourceLocation: "original"}))
-	f.Check(createBackup(clone, CreateOptions{SourceLocation: "clone", IsSourceConfirmed: true}))
-	f.Check(createBackup(clone, CreateOptions{SourceLocation: "clone"}))
 }
 
 func TestRestoreExcludesPrunesButNoBackups(t *testing.T) {
@@ -47,43 +54,4 @@ func TestRestoreExcludesPrunesButNoBackups(t *testing.T) {
 	_, err := RestoreCluster(f.ctx, f.repository, memstore.New(), id, options, &Progress{})
 	f.requireError(pruneError, "a restore is running")
 	f.Check(errors.Join(err, backupError, DeleteBackup(f.ctx, f.repository, id)))
-}
-
-func TestCloneAtTheSameLocationIsRefused(t *testing.T) {
-	f := newFixture(t)
-	predecessor, err := bucket.ReadClusterMarker(f.ctx, f.Store)
-	f.Check(err)
-	publishState := func(store *timedStore) {
-		for key, content := range f.readObjects(f.Store) {
-			f.Check(store.Put(f.ctx, key, []byte(content)))
-		}
-	}
-	createStore := func(planDelay time.Duration) *timedStore {
-		store := newTimedStore()
-		store.advanceClock(planDelay)
-		f.Check(store.Put(f.ctx, bucket.GetClaimKey(predecessor), nil))
-		f.Check(store.Put(f.ctx, bucket.GetPlanKey(predecessor.ClusterID), nil))
-		publishState(store)
-		return store
-	}
-	createBackup := func(source objstore.Store) error {
-		_, err := CreateBackup(f.ctx, source, f.repository, CreateOptions{SourceLocation: "same"}, &Progress{})
-		return err
-	}
-	startSuccessor := func(store *timedStore) objstore.Store {
-		f.Check(bucket.WriteClusterMarker(f.ctx, store, bucket.ClusterMarker{ClusterID: 77, Generation: 9}))
-		f.Check(store.Put(f.ctx, bucket.GetPlanKey(77), nil))
-		return store
-	}
-	original, cloneWithEqualTimes := createStore(0), startSuccessor(createStore(0))
-	original.advanceClock(time.Minute)
-	publishState(original)
-	f.Check(createBackup(original))
-	f.requireError(createBackup(cloneWithEqualTimes), "another cluster")
-	laterCopy := createStore(time.Hour)
-	f.Check(createBackup(laterCopy))
-	f.requireError(createBackup(startSuccessor(laterCopy)), "another cluster")
-	// A change of the node addresses rewrites the claim.
-	f.Check(original.Put(f.ctx, bucket.GetClaimKey(predecessor), nil))
-	f.Check(createBackup(startSuccessor(original)))
 }

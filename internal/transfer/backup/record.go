@@ -61,7 +61,6 @@ type record struct {
 	Partitions []partitionRecord `json:"partitions"`
 	// OriginID is 0 in a backup of release 51fb73e, whose origin is Cluster.
 	OriginID uint64 `json:"origin_id,string,omitempty"`
-	sourceIdentity
 	// OmittedRanges holds the ranges that Partitions lacks, because no manifest of them was readable.
 	OmittedRanges []format.HashRange `json:"omitted_ranges,omitempty"`
 	// Settings holds the newest revision of the cluster settings by its key.
