@@ -54,7 +54,9 @@ func (a *Agent) handleForceGroups(request *message) {
 			host.MarkNodeRemoved(nodeID)
 		}
 		for _, group := range loss.ForcedGroups {
-			forced := replication.ForcedLog{HighestTerm: group.HighestTerm, HighestIndex: group.HighestIndex}
+			forced := replication.ForcedLog{
+				HighestTerm: group.HighestTerm, HighestIndex: group.HighestIndex, LostNodeIDs: loss.NodeIds,
+			}
 			if group.FirstHash == GroupID {
 				host.ForceMembership(GroupID, forced)
 			} else {

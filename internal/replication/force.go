@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,6 +20,8 @@ type ForcedLog struct {
 	StateIndex uint64
 	// Entries follow the whole log. The first has the index of the forced membership.
 	Entries [][]byte
+	// LostNodeIDs are the nodes whose logs the recovery could not compare with the survivor's.
+	LostNodeIDs []uint64
 }
 
 // ForceMembership makes the local replica, which may be a learner, the only member of its group. That commits its
@@ -49,7 +53,8 @@ func (h *Host) ForceMembership(groupID uint64, forced ForcedLog) {
 	g.log.Append(hardState, entries)
 	// The checkpoint is the last record, so after a crash the forced membership implies the forced entries.
 	self := &rpb.Member{ReplicaId: g.replicaID, NodeId: h.nodeID, Address: h.options.Address}
-	g.setMembership(&rpb.Membership{Index: index, Members: []*rpb.Member{self}})
+	lostNodeIDs := slices.Concat(g.knownMembership.LostNodeIds, forced.LostNodeIDs)
+	g.setMembership(&rpb.Membership{Index: index, Members: []*rpb.Member{self}, LostNodeIds: lostNodeIDs})
 	g.Checkpoint(g.checkpointIndex, g.checkpointState)
 	g.close()
 	h.loadGroup(g.log)

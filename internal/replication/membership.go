@@ -1,6 +1,9 @@
 package replication
 
 import (
+	"fmt"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
@@ -54,13 +57,17 @@ func (g *Group) getMembershipIndex() uint64 {
 	return max(g.knownMembership.Index, g.metadata.CreationIndex)
 }
 
-// ObserveMembership takes note of a committed membership, and deletes a local replica that it excludes.
+// ObserveMembership takes note of a committed membership, and deletes a local replica that it excludes. If a
+// recovery has forced the group without this node, the replica can have the only copy of a commit. The node then
+// stops with ErrRevoked, after which it keeps a log with unpublished entries.
 func (h *Host) ObserveMembership(groupID uint64, membership *rpb.Membership) {
 	g := h.groups[groupID]
 	switch {
 	case g == nil || membership.GetIndex() <= g.knownMembership.Index || membership.Index < g.metadata.CreationIndex:
 	case findMember(membership, g.replicaID) != nil:
 		g.knownMembership = membership
+	case slices.Contains(membership.LostNodeIds, h.nodeID):
+		g.failOnError(fmt.Errorf("%w: a recovery has forced a membership without the node", ErrRevoked))
 	default:
 		g.tryRemove(membership.Index)
 	}
@@ -94,6 +101,7 @@ func (g *Group) applyMembership(entry *raftpb.Entry) {
 	if !g.failOnError(err) {
 		return
 	}
+	membership.LostNodeIds = g.membership.LostNodeIds
 	g.host.ObserveMembership(g.id, membership)
 	if g.isClosed {
 		return

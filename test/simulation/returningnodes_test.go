@@ -23,3 +23,41 @@ func TestNodesDeclaredLostKeepTheirUnflushedCommits(t *testing.T) {
 		s.requireAbandonedCopies(value, 2)
 	})
 }
+
+// The lost nodes learn of the forced membership before they can read their revocation. A survivor of release 0.4.0
+// does not name them in it, and nodes that were only isolated have read their records before the recovery.
+func TestForcedMembershipDeletesNoReplicaOfLostNode(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"restart beside release 0.4.0": true, "isolation": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(s *scenario) {
+				s.waitForInitialSplits()
+				s.selectGroup(0)
+				s.requireFlush()
+				s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
+				releaseA, reconnectA := s.a.holdDown(false), s.isolateMachine(s.a)
+				value := s.commitUnrecordedMarker()
+				s.store.intercept = func(call storeCall) storeOutcome {
+					return storeOutcome{isFailure: call.address != s.a.address}
+				}
+				releaseA()
+				s.sleep(4 * time.Second)
+				s.requireSuccess(s.recoverWithoutFollowers())
+				forced := s.a.getReplica(0).Membership().CloneVT()
+				if isRestarted {
+					forced.LostNodeIds = nil
+					s.crashMachines(false, s.b, s.c)
+					s.sleep(10 * time.Second)
+				}
+				for _, m := range []*machine{s.b, s.c} {
+					host := m.node.Host()
+					m.mayRetire = true
+					host.Post(func() { host.ObserveMembership(0, forced) })
+				}
+				s.sleep(10 * time.Second)
+				s.store.intercept = nil
+				reconnectA()
+				s.requireAbandonedCopies(value, 2)
+			})
+		})
+	}
+}

@@ -343,8 +343,10 @@ type Membership struct {
 	// together with a majority of the voters without the other.
 	IncomingReplicaId uint64 `protobuf:"fixed64,4,opt,name=incoming_replica_id,json=incomingReplicaId,proto3" json:"incoming_replica_id,omitempty"`
 	OutgoingReplicaId uint64 `protobuf:"fixed64,5,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The nodes that were declared lost when this or an earlier membership was forced.
+	LostNodeIds   []uint64 `protobuf:"fixed64,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -410,6 +412,13 @@ func (x *Membership) GetOutgoingReplicaId() uint64 {
 		return x.OutgoingReplicaId
 	}
 	return 0
+}
+
+func (x *Membership) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
 }
 
 // ReplicaMetadata is the local, unreplicated state of a replica.
@@ -1337,14 +1346,15 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xca\x01\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xee\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
 	"\amembers\x18\x02 \x03(\v2\x18.qcommit.internal.MemberR\amembers\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
 	"\x13incoming_replica_id\x18\x04 \x01(\x06R\x11incomingReplicaId\x12.\n" +
-	"\x13outgoing_replica_id\x18\x05 \x01(\x06R\x11outgoingReplicaId\"\x9a\x01\n" +
+	"\x13outgoing_replica_id\x18\x05 \x01(\x06R\x11outgoingReplicaId\x12\"\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\x9a\x01\n" +
 	"\x0fReplicaMetadata\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12%\n" +
