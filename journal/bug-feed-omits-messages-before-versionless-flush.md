@@ -5,7 +5,9 @@
   never delivered the uploaded messages, and reported no error.
 - **Cause:** such a run takes its last version from the manifest at the start of its upload, so it can be below its predecessor's. The feed
   took all earlier runs for received, and merges passed the low value on.
-- **Fix:** the feed stops counting at the first run above its position, and a merge keeps the higher value. Stored runs are unchanged.
-- **Remaining (by reading):** a run that an earlier release has merged keeps its low value. So does a merge in which a run with the last
-  version 0 directly precedes such a run, which needs two such flushes among a partition's first concurrent uploads.
-- **Test:** `TestRunWithoutVersionsDoesNotHideEarlierRuns`.
+- **First fix:** the feed stopped counting at the first run above its position, and a merge keeps the higher value. That left the runs
+  which an earlier release had merged with the low value. A test reproduced the omission for them.
+- **Fix:** the feed trusts no run's last version. A run counts as received only if a later run with versions starts at or before the
+  position. Stored runs are unchanged.
+- **Cost:** none without a gap between the intervals. With one, the feed searches one more run for each changed session.
+- **Tests:** `TestRunWithoutVersionsDoesNotHideEarlierRuns`, `TestFeedDeliversMergedRunWithOutdatedLastVersion`.

@@ -61,17 +61,15 @@ func (s *feedScan) writeChanges(ctx context.Context) error {
 	return s.scanSessions(ctx, passedID)
 }
 
-// countReceivedRuns returns the number of oldest runs that are known to have no version above version.
-func countReceivedRuns(runs []*formatpb.Run, version uint64) (runCount int) {
-	for index, run := range runs {
-		if run.LastVersion > version {
-			break
-		}
-		if run.LastVersion != 0 {
-			runCount = index + 1
+// countReceivedRuns returns the number of oldest runs that are known to have no version above version. Only the start
+// of a later run's interval shows that, because a merge with a run without versions can leave LastVersion too low.
+func countReceivedRuns(runs []*formatpb.Run, version uint64) int {
+	for index, run := range slices.Backward(runs) {
+		if run.CompleteAfterVersion <= version && run.CompleteAfterVersion < run.LastVersion {
+			return index
 		}
 	}
-	return runCount
+	return 0
 }
 
 // scanSessions omits the sessions after lastID, unless that is empty.

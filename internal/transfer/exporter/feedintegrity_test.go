@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/storage/compactiontest"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
@@ -120,4 +121,21 @@ func TestResyncKeepsSessionOfAnAdoptedFlush(t *testing.T) {
 			t.Errorf("the error is %v; expected none, and no delete", err)
 		}
 	})
+}
+
+// Release 0.3.0 gave a merged run the last version of its newest input. If that had no versions, it can be outdated.
+func TestFeedDeliversMergedRunWithOutdatedLastVersion(t *testing.T) {
+	for _, hasLaterRun := range []bool{false, true} {
+		runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+			appendAndFlush(c, "a")
+			consumer.requireConvergence()
+			c.AdjustRun = func(run *formatpb.Run) { run.LastVersion = run.CompleteAfterVersion }
+			appendAndFlush(c, "a", "b")
+			c.AdjustRun = nil
+			if hasLaterRun {
+				appendAndFlush(c, "a")
+			}
+			consumer.requireConvergence()
+		})
+	}
 }
