@@ -21,7 +21,7 @@ import (
 type feedFlags struct {
 	cursorPath            string
 	follows, allowsResync bool
-	isCursorConfirmed     bool
+	lastBatch             int64
 	pollInterval          time.Duration
 }
 
@@ -31,8 +31,8 @@ func (f *feedFlags) register(command *cobra.Command) {
 		"export the commits and deletes since the last run with this `FILE`; also writes FILE.sessions")
 	flags.BoolVar(&f.follows, "follow", false, "with --cursor-file, keep exporting new changes")
 	flags.DurationVar(&f.pollInterval, "poll-interval", 5*time.Second, "pause of --follow between reads of the bucket")
-	flags.BoolVar(&f.isCursorConfirmed, "confirm-cursor", false,
-		"state that the destination has received nothing after a copied or restored --cursor-file")
+	flags.Int64Var(&f.lastBatch, "last-batch", 0,
+		"with --cursor-file, the `NUMBER` of the last batch of which the consumer has taken a record, or 0 if none")
 	flags.BoolVar(&f.allowsResync, "resync", false,
 		"with --cursor-file, export a restored or recovered partition again from the start instead of failing")
 }
@@ -45,8 +45,10 @@ func (f *exportFlags) validateFlags(command *cobra.Command) error {
 		return fmt.Errorf("--format is %q; expected jsonl or parquet", f.format)
 	case !isFeed && (f.feed.follows || f.feed.allowsResync):
 		return errors.New("--follow and --resync require --cursor-file")
-	case !isFeed && f.feed.isCursorConfirmed:
-		return errors.New("--confirm-cursor requires --cursor-file")
+	case !isFeed && command.Flags().Changed("last-batch"):
+		return errors.New("--last-batch requires --cursor-file")
+	case f.feed.lastBatch < 0:
+		return fmt.Errorf("--last-batch is %d; expected at least 0", f.feed.lastBatch)
 	case !f.feed.follows && command.Flags().Changed("poll-interval"):
 		return errors.New("--poll-interval requires --follow")
 	case f.feed.pollInterval <= 0:
@@ -63,11 +65,14 @@ func (f *exportFlags) validateFlags(command *cobra.Command) error {
 
 func (f *exportFlags) runFeed(command *cobra.Command, store objstore.Store, options exporter.Options) error {
 	ctx, runtime := command.Context(), sched.NewSystemRuntime()
-	feed, err := exporter.OpenFeed(runtime, store, exporter.FeedOptions{
+	feedOptions := exporter.FeedOptions{
 		Options: options, CursorPath: f.feed.cursorPath, OutputDirectory: f.outputDirectory,
 		Stream: command.OutOrStdout(), Format: exporter.Format(f.format), AllowsResync: f.feed.allowsResync,
-		IsCursorConfirmed: f.feed.isCursorConfirmed,
-	})
+	}
+	if command.Flags().Changed("last-batch") {
+		feedOptions.LastBatch = &f.feed.lastBatch
+	}
+	feed, err := exporter.OpenFeed(runtime, store, feedOptions)
 	if err != nil {
 		return err
 	}
@@ -106,12 +111,12 @@ func addFeedAdvice(err error) error {
 		return nil
 	case errors.Is(err, bucket.ErrOtherCluster):
 		advice = "check --store; for this cluster, start with a new cursor file and an empty destination"
+	case errors.Is(err, exporter.ErrLastBatchRequired):
+		advice = "nothing was skipped; repeat the command with --last-batch and the batch number of the last record " +
+			"that the consumer has taken"
 	case errors.Is(err, bucket.ErrHistoryReplaced):
 		advice = "the destination can have changes that the cluster has lost; repeat the command with --resync to " +
 			"export the affected partitions again, with a delete for each session that they lack"
-	case errors.Is(err, exporter.ErrCopiedCursor):
-		advice = "if the destination has received no batch after this cursor, pass --confirm-cursor once; otherwise " +
-			"start with a new cursor file and an empty destination"
 	case tree.IsDamage(err):
 		advice = "nothing was skipped; run \"qcommit verify\", restore the damaged objects or delete, trim or " +
 			"replace their sessions, and repeat the command"

@@ -109,7 +109,7 @@ func TestFeedFollowsTheClusterThroughSplitKillsAndErasure(t *testing.T) {
 	directory, cursorPath := t.TempDir(), filepath.Join(t.TempDir(), "cursor")
 	startFeed := func() *exec.Cmd {
 		command := exec.CommandContext(f.ctx, executable, "export", "--store", f.StoreURL, "--cursor-file", cursorPath,
-			"--output-dir", directory, "--follow", "--poll-interval=100ms")
+			"--output-dir", directory, "--follow", "--poll-interval=100ms", "--last-batch=0")
 		command.Stderr = t.Output()
 		requireNoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.

@@ -101,6 +101,14 @@ type Feed struct {
 // ReadChanges writes every change that was published before the call, and advances the cursor, which is also valid
 // after an error. Damage stops only its own partition, before the first session that needs the damaged bytes.
 func (f *Feed) ReadChanges(ctx context.Context) error {
+	return f.runScans(ctx, (*feedScan).writeChanges)
+}
+
+// scanAction processes one position in one manifest.
+type scanAction func(*feedScan, context.Context) error
+
+// runScans applies action to every position of the cursor.
+func (f *Feed) runScans(ctx context.Context, action scanAction) error {
 	f.lock = sched.NewSemaphore(f.Runtime, 1)
 	manifests, err := loadManifestsOrCopies(ctx, f.Runtime, f.Store, format.AllHashes)
 	if err != nil {
@@ -115,7 +123,7 @@ func (f *Feed) ReadChanges(ctx context.Context) error {
 	}
 	damages := make([]error, len(scans))
 	err = sched.RunConcurrently(f.Runtime, manifestTaskCount, len(scans), func(index int) error {
-		err := f.finishScan(ctx, scans[index], 0)
+		err := f.finishScan(ctx, scans[index], action, 0)
 		if tree.IsDamage(err) {
 			damages[index] = fmt.Errorf("partition %v: %w", format.GetRange(scans[index].manifest), err)
 			return nil
@@ -204,9 +212,9 @@ func (f *Feed) checkHistory(position *FeedPosition, manifest *format.Manifest) e
 
 // finishScan continues in the newest manifests if a merge replaces the objects of scan. failureCount counts the
 // attempts since the last progress.
-func (f *Feed) finishScan(ctx context.Context, scan *feedScan, failureCount int) error {
+func (f *Feed) finishScan(ctx context.Context, scan *feedScan, action scanAction, failureCount int) error {
 	initialPosition := *scan.position
-	err := scan.writeChanges(ctx)
+	err := action(scan, ctx)
 	if *scan.position != initialPosition {
 		failureCount = 0
 	}
@@ -227,7 +235,7 @@ func (f *Feed) finishScan(ctx context.Context, scan *feedScan, failureCount int)
 	scans, err := f.planScans(ctx, manifests, scan.position.getRange())
 	for index := 0; index < len(scans) && err == nil; index++ {
 		scans[index].requiredVersion = scan.requiredVersion
-		err = f.finishScan(ctx, scans[index], failureCount+1)
+		err = f.finishScan(ctx, scans[index], action, failureCount+1)
 	}
 	return err
 }

@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
@@ -28,8 +27,8 @@ type FeedOptions struct {
 	// Format applies to the files in OutputDirectory.
 	Format       Format
 	AllowsResync bool
-	// IsCursorConfirmed states that the destination has received no batch after the cursor, even if that is a copy.
-	IsCursorConfirmed bool
+	// LastBatch is the last batch of which the consumer has taken a record, 0 before the first, or nil if it is unknown.
+	LastBatch *int64
 	// BatchSize is the size as JSON lines from which a batch ends with its current session. 0 selects the default.
 	BatchSize int
 }
@@ -45,6 +44,9 @@ type Feed struct {
 	nextCheckTime time.Duration
 
 	*sessionSet
+	// isSessionSetComplete is true once the set is known to include every session of the consumer.
+	isSessionSetComplete bool
+
 	options FeedOptions
 	source  bucket.Feed
 	cursor  cursorFile
@@ -73,12 +75,17 @@ func OpenFeed(runtime sched.Runtime, store objstore.Store, options FeedOptions) 
 	f := &Feed{sessionSet: set, options: options, cursor: cursor, deletedIDs: map[string]bool{}}
 	f.source = bucket.Feed{Runtime: runtime, Store: store, Sink: f, Cursor: &f.cursor.FeedCursor}
 	f.output = batchStream{options.Stream}
-	if err = f.detectCopiedCursor(); err == nil && options.OutputDirectory != "" {
-		f.output, err = openBatchDirectory(options.OutputDirectory, options.Format, set.state)
+	if options.OutputDirectory != "" {
+		if f.output, err = openBatchDirectory(options.OutputDirectory, options.Format, set.state); err != nil {
+			return nil, errors.Join(err, set.database.Close())
+		}
 	}
-	if err != nil {
-		return nil, errors.Join(err, set.database.Close())
+	if options.LastBatch != nil {
+		if err := f.checkLastBatch(*options.LastBatch); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
 	}
+	f.isSessionSetComplete = options.LastBatch != nil || cursor.Revision == 0
 	return f, nil
 }
 
@@ -106,6 +113,9 @@ func (f *Feed) ExportChanges(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := f.completeSessionSet(ctx); err != nil {
+		return err
+	}
 	clear(f.isPrefixVerified[:])
 	err := f.source.ReadChanges(ctx)
 	if f.options.AllowsResync && errors.Is(err, bucket.ErrHistoryReplaced) {
@@ -114,11 +124,7 @@ func (f *Feed) ExportChanges(ctx context.Context) error {
 	if f.cursor.Revision == 0 {
 		return err // The cursor must not be bound to a store that was not read.
 	}
-	if err := cmp.Or(f.SaveCursor(), err); err != nil || !f.state.IsCopy {
-		return err
-	}
-	f.state.IsCopy = false
-	return f.writeUpdate(nil, nil)
+	return cmp.Or(f.SaveCursor(), err)
 }
 
 // readReplacedHistory first excludes a lost manifest, whose predecessor looks like an older copy of the bucket.
@@ -203,21 +209,20 @@ func (f *Feed) saveCursor() error {
 	if f.encoder == nil && f.cursor.Checksum == f.cursor.computeChecksum() {
 		return nil
 	}
+	hasBatch := f.encoder != nil
 	if err := f.finishBatch(); err != nil {
 		return fmt.Errorf("write batch %d: %w", f.state.LastBatch, err)
 	}
 	f.state.LastRevision++
-	f.state.CursorIdentity = "" // After a crash, either file can exist.
 	if err := f.writeUpdate(nil, nil); err != nil {
 		return err
 	}
 	f.cursor.Revision = f.state.LastRevision
-	err := f.cursor.writeFile(f.options.CursorPath)
-	if err == nil {
-		f.state.CursorIdentity, err = disk.GetFileIdentity(f.options.CursorPath)
-	}
-	if err != nil {
+	if err := f.cursor.writeFile(f.options.CursorPath); err != nil {
 		return err
+	}
+	if hasBatch {
+		f.state.SavedBatch = f.state.LastBatch
 	}
 	if len(f.deletedIDs) > 0 {
 		f.state.FirstRevision = f.cursor.Revision

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,9 +44,10 @@ type consumedSession struct {
 
 // consumer applies a feed by the rules of docs/change-feed.md.
 type consumer struct {
-	cluster  *treetest.Cluster
-	options  FeedOptions
-	sessions map[string]*consumedSession
+	cluster   *treetest.Cluster
+	options   FeedOptions
+	sessions  map[string]*consumedSession
+	lastBatch int64
 	// records and partialLine belong to the last run.
 	records     []feedRecord
 	partialLine []byte
@@ -56,7 +59,7 @@ func newConsumer(t *testing.T, c *treetest.Cluster) *consumer {
 	result := &consumer{cluster: c, sessions: map[string]*consumedSession{}}
 	result.options = FeedOptions{
 		Options: Options{ForcesBase64: true, Progress: &Progress{}}, Stream: result,
-		CursorPath: filepath.Join(t.TempDir(), "cursor"),
+		CursorPath: filepath.Join(t.TempDir(), "cursor"), LastBatch: &result.lastBatch,
 	}
 	return result
 }
@@ -78,7 +81,7 @@ func (c *consumer) Write(data []byte) (int, error) {
 }
 
 func (c *consumer) applyRecord(record feedRecord) {
-	c.records = append(c.records, record)
+	c.records, c.lastBatch = append(c.records, record), record.Batch
 	if record.Type == "delete" {
 		delete(c.sessions, record.SessionID)
 		return
@@ -266,6 +269,63 @@ func TestConsumerOfFeedEqualsTheCluster(t *testing.T) {
 			}
 			consumer.requireConvergence()
 			consumer.checkRecords(receivedVersions)
+		})
+	})
+}
+
+// snapshotCursor returns a function that rolls the cursor files back, and keeps their inodes.
+func (c *consumer) snapshotCursor() (rollBack func()) {
+	contents := map[string][]byte{}
+	for _, path := range []string{c.options.CursorPath, c.options.CursorPath + sessionSetSuffix} {
+		var err error
+		contents[path], err = os.ReadFile(path)
+		c.cluster.Check(err)
+	}
+	return func() {
+		for path, content := range contents {
+			c.cluster.Check(os.WriteFile(path, content, 0o600))
+		}
+	}
+}
+
+// The first run after the rollback has no LastBatch. Once it has written a batch, no later run can detect the rollback.
+func TestRolledBackFeedFailsOrConverges(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(random *rapid.T) {
+		treetest.Run(random, rapid.Uint64().Draw(random, "seed"), func(c *treetest.Cluster) {
+			consumer := newConsumer(t, c)
+			consumer.options.BatchSize = rapid.SampledFrom([]int{0, 1000}).Draw(random, "batch size")
+			drawRun := func() error {
+				for range rapid.IntRange(0, 2).Draw(random, "action count") {
+					drawClusterAction(random, c)
+				}
+				consumer.crashRecordCount = rapid.IntRange(0, 12).Draw(random, "record count")
+				err := consumer.runFeed(t.Context())
+				consumer.crashRecordCount = 0
+				if errors.Is(err, errConsumerCrash) {
+					return nil
+				}
+				return err
+			}
+			c.Check(drawRun())
+			rollBack := consumer.snapshotCursor()
+			c.Check(drawRun())
+			rollBack()
+			consumer.options.LastBatch = nil
+			err := drawRun()
+			if len(consumer.records) == 0 && (err == nil || errors.Is(err, ErrLastBatchRequired)) {
+				return
+			}
+			c.Check(err)
+			for _, id := range slices.Sorted(maps.Keys(c.Sessions)) {
+				if !c.Sessions[id].Head.IsDeleted {
+					c.Delete(id)
+				}
+			}
+			c.Flush()
+			runMaintainers(c)
+			consumer.options.LastBatch = &consumer.lastBatch
+			consumer.requireConvergence()
 		})
 	})
 }

@@ -153,7 +153,9 @@ func TestFeedRefusesReplacedHistoryUntilResync(t *testing.T) {
 			}
 			consumer.requireError(bucket.ErrHistoryReplaced.Error())
 			consumer.requireError(bucket.ErrHistoryReplaced.Error())
-			consumer.options.AllowsResync = true
+			consumer.options.AllowsResync, consumer.options.LastBatch = true, nil
+			consumer.requireError(ErrLastBatchRequired.Error())
+			consumer.options.LastBatch = &consumer.lastBatch
 			consumer.requireConvergence()
 		})
 	}

@@ -30,18 +30,24 @@ func TestResyncDeliversNoStateBeforeALostManifest(t *testing.T) {
 	})
 }
 
-func TestFeedRefusesCursorThatIsOlderThanItsDirectory(t *testing.T) {
+func TestLastBatchMustMatchTheCursorAndThePendingFiles(t *testing.T) {
 	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
-		options, copyDirectory := &consumer.options, t.TempDir()
+		options := &consumer.options
 		options.OutputDirectory, options.Format = t.TempDir(), JSONLines
 		c.Check(consumer.runFeed(t.Context()))
-		c.Check(os.CopyFS(copyDirectory, os.DirFS(filepath.Dir(options.CursorPath))))
+		rollBack := consumer.snapshotCursor()
 		appendAndFlush(c, "a")
 		c.Check(consumer.runFeed(t.Context()))
+		c.Check(consumer.runFeed(t.Context()))
 		c.Check(os.Remove(filepath.Join(options.OutputDirectory, "000000000001.jsonl")))
-		options.CursorPath = filepath.Join(copyDirectory, filepath.Base(options.CursorPath))
-		consumer.requireError("has received batch 1")
+		consumer.requireError("batch 1 has already left the output")
+		consumer.lastBatch = 1
+		c.Check(consumer.runFeed(t.Context()))
+		rollBack()
+		consumer.requireError("older than the destination")
 		options.CursorPath += ".new"
+		consumer.requireError("older than the destination")
+		consumer.lastBatch = 0
 		c.Check(consumer.runFeed(t.Context()))
 	})
 }
@@ -82,24 +88,25 @@ func TestFeedReportsZeroedPageOfSessionSet(t *testing.T) {
 func TestRestoredCursorDeliversEachDeleteOrFails(t *testing.T) {
 	for _, isErased := range []bool{false, true} {
 		runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
-			options, copyDirectory := &consumer.options, t.TempDir()
 			appendAndFlush(c, "earlier", "kept")
 			consumer.requireConvergence()
-			c.Check(os.CopyFS(copyDirectory, os.DirFS(filepath.Dir(options.CursorPath))))
+			rollBack := consumer.snapshotCursor()
 			appendAndFlush(c, "later")
 			consumer.requireConvergence()
 			c.Delete("later")
 			c.Flush()
-			options.CursorPath = filepath.Join(copyDirectory, filepath.Base(options.CursorPath))
+			rollBack()
+			consumer.requireError("older than the destination")
+			consumer.options.LastBatch = nil
 			if isErased {
 				compactiontest.RunMaintainers(c, 1)
-				consumer.requireError("the cursor file is a copy")
-				consumer.requireError("the cursor file is a copy")
+				consumer.requireError(ErrLastBatchRequired.Error())
+				consumer.requireError(ErrLastBatchRequired.Error())
 				delete(consumer.sessions, "later")
+				consumer.lastBatch, consumer.options.LastBatch = 1, &consumer.lastBatch
 			}
-			options.IsCursorConfirmed = isErased
 			consumer.requireConvergence()
-			options.IsCursorConfirmed = false
+			consumer.options.LastBatch = &consumer.lastBatch
 			c.Delete("earlier")
 			c.Flush()
 			compactiontest.RunMaintainers(c, 1)

@@ -37,13 +37,11 @@ type sessionSetState struct {
 	FeedID        string `json:"feed_id"`
 	// LastBatch is the highest batch number that may have been used.
 	LastBatch int64 `json:"last_batch"`
+	// SavedBatch is the last batch that a saved cursor is known to cover. The feed does not repeat its changes.
+	SavedBatch int64 `json:"saved_batch,omitempty"`
 	// The set has the sessions of every cursor with a revision in [FirstRevision, LastRevision].
 	FirstRevision uint64 `json:"first_revision"`
 	LastRevision  uint64 `json:"last_revision"`
-	// CursorIdentity is disk.GetFileIdentity of the cursor file, or empty if that is unknown.
-	CursorIdentity string `json:"cursor_identity,omitempty"`
-	// IsCopy is set from the first use of a copied cursor until the feed has read all changes without ListSessions.
-	IsCopy bool `json:"is_copy,omitempty"`
 	// Checksums holds computePrefixChecksum of each hash prefix, because bbolt has no checksums of its data.
 	Checksums []uint64 `json:"checksums"`
 }
