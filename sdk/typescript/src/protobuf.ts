@@ -3,12 +3,12 @@
 
 const wireTypes = { varint: 0, fixed64: 1, delimited: 2, fixed32: 5 } as const;
 
-/** A tag of one byte and a varint of at most 53 bits, or a fixed64. */
-const maxScalarSize = 9;
+/** A tag of at most 32 bits and a varint of at most 53 bits, or a fixed64. */
+const maxScalarSize = 13;
 /** The length of a nested message is padded to this size, so that it can be written after the message. */
 const paddedLengthSize = 4;
 
-/** Appends fields with numbers below 16 to a buffer, which it replaces when it is full. */
+/** Appends fields to a buffer, which it replaces when it is full. */
 export class FieldWriter {
   constructor(
     public buffer: Buffer,
@@ -63,7 +63,8 @@ export class FieldWriter {
       this.buffer.copy(buffer, 0, 0, this.offset);
       this.buffer = buffer;
     }
-    this.buffer[this.offset++] = (fieldNumber << 3) | wireType;
+    // A shift would make the tag of a field number from 2^28 on negative.
+    this.#writeVarint(fieldNumber * 8 + wireType);
   }
 
   #writeVarint(value: number): void {

@@ -1,8 +1,10 @@
 // Compares the SDK's codec with the one that is generated from sessions.proto.
+import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 import { expect, test } from "vitest";
 import { decodeBatch } from "../src/decoding.js";
 import { encodeBatch, encodeHello, encodeWatches } from "../src/encoding.js";
 import { frameHeaderSize, FrameReader, magic } from "../src/frames.js";
+import { FieldReader, FieldWriter } from "../src/protobuf.js";
 import * as pb from "../src/protocol.js";
 import { convertMessages } from "../src/validation.js";
 import * as generated from "./generated/qcommit/v1/sessions.js";
@@ -164,6 +166,29 @@ test.each(integers)("decodes every result with integers from %i, and skips unkno
   const writer = generated.ResponseBatch.encode(batch).uint32(800).uint64(lastHash).uint32(801).fixed64(1n);
   const message = writer.uint32(802).string("unknown").uint32(805).fixed32(1).finish();
   expect(decodeBatch(Buffer.from(message))).toEqual(convertValue(batch));
+});
+
+test.each([1, 15, 16, 2047, 2048, 2 ** 28, 2 ** 29 - 1])("writes and skips field number %i", (fieldNumber) => {
+  // Each initial size makes the buffer end at another byte of the first fields.
+  for (let bufferSize = 0; bufferSize < 32; bufferSize++) {
+    const writer = new FieldWriter(Buffer.alloc(bufferSize), 0);
+    writer.writeInteger(fieldNumber, Number.MAX_SAFE_INTEGER);
+    writer.writeFixed64(fieldNumber, lastHash);
+    writer.writeBytes(fieldNumber, "é");
+    writer.writeMessage(fieldNumber, 7, (nestedWriter, value) => nestedWriter.writeInteger(1, value));
+    writer.writeInteger(3, 5);
+    const message = writer.buffer.subarray(0, writer.offset);
+
+    const reference = new BinaryReader(message);
+    expect([...reference.tag(), reference.uint64()]).toEqual([fieldNumber, WireType.Varint, 2n ** 53n - 1n]);
+    expect([...reference.tag(), reference.fixed64()]).toEqual([fieldNumber, WireType.Bit64, lastHash]);
+    expect([...reference.tag(), reference.string()]).toEqual([fieldNumber, WireType.LengthDelimited, "é"]);
+    expect([...reference.tag(), ...reference.bytes()]).toEqual([fieldNumber, WireType.LengthDelimited, 8, 7]);
+
+    const [reader, fieldNumbers] = [new FieldReader(message), [] as number[]];
+    while (reader.readField()) fieldNumbers.push(reader.fieldNumber);
+    expect([fieldNumbers, reader.integer]).toEqual([[fieldNumber, fieldNumber, fieldNumber, fieldNumber, 3], 5]);
+  }
 });
 
 test("refuses every truncation of a response", () => {
