@@ -10,7 +10,6 @@ if [ -z "${QCOMMIT_BINARY:-}" ]; then
 fi
 npm ci --ignore-scripts --no-audit --no-fund
 npm run lint
-(cd ../.. && sdk/typescript/node_modules/.bin/eslint --config sdk/typescript/eslint.config.js test/knownbugs)
 npm test
 npm run build
 QCOMMIT_SDK_DRIVER="node ../../sdk/typescript/test/conformance-driver.js" \

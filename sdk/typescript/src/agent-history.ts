@@ -1,7 +1,8 @@
 // The stored history of the OpenAI Agents SDK. An item is a JSON object, and a control message is a JSON array.
 //
 // A write that exceeds one commit is stored in parts, and takes effect with a last message that names them. Other
-// writers can append between the parts, so that an ordinary append needs no read and no compare-and-swap.
+// writers can append between the parts of an unconditional append, so that they cannot starve it. The parts of a
+// replacement are consecutive, because its trim would leave the items between them stored but invisible.
 import { randomUUID } from "node:crypto";
 import { finishWrite } from "./applied-write.js";
 import type { QcommitClient } from "./client.js";
@@ -31,6 +32,9 @@ export interface History extends Page {
   /** Whether each write in parts has taken effect, by its ID. */
   writeOutcomes: Map<string, boolean>;
 }
+
+/** The version and the index range of a session. */
+export type Position = Pick<Page, "version" | "firstIndex" | "nextIndex">;
 
 interface WriteMode {
   kind: "append" | "replace";
@@ -122,76 +126,65 @@ export class HistoryStore {
     return assembleHistory(await retryOnConflict(() => this.client.readAll(this.sessionId, { lastCount })));
   }
 
-  async writeMessages(messages: Message[], mode: WriteMode): Promise<void> {
+  /** Returns the fields of the session's position that the write has changed. */
+  async writeMessages(messages: Message[], mode: WriteMode): Promise<Partial<Position>> {
     const { kind, expectedVersion } = mode;
     if (fitsInCommit(messages)) {
-      const truncateFrom = kind === "replace" ? 0 : undefined;
-      await this.client.commit(this.sessionId, messages, { expectedVersion, truncateFrom });
-      return;
+      const options = { expectedVersion, truncateFrom: kind === "replace" ? 0 : undefined };
+      const { version, firstIndex, nextIndex } = await this.client.commit(this.sessionId, messages, options);
+      return kind === "replace" ? { version, firstIndex, nextIndex } : { version, nextIndex };
     }
     const content = joinMessages(messages);
-    if (expectedVersion === undefined) await retryOnConflict(() => this.#writeParts(content, mode));
-    else await this.#writeParts(content, mode);
+    const writeParts = () => this.#writeParts(content, mode);
+    return expectedVersion === undefined ? retryOnConflict(writeParts) : writeParts();
   }
 
   /**
    * Replaces `history.messages` with `messages` by a compare-and-swap, from the first changed message on. `history`
    * must be that of the whole session, unless the change only removes its last `plainCount` messages or fewer.
    */
-  async updateHistory(history: History, messages: Message[]): Promise<void> {
+  async updateHistory(history: History, messages: Message[]): Promise<Partial<Position>> {
     const changedIndex = history.messages.findIndex((message, index) => message !== messages[index]);
     const keptCount = changedIndex < 0 ? history.messages.length : changedIndex;
     const removedCount = history.messages.length - keptCount;
     const suffix = messages.slice(keptCount);
     const expectedVersion = history.version;
     if (removedCount === 0) {
-      if (suffix.length > 0) await this.writeMessages(suffix, { kind: "append", expectedVersion });
-    } else if (removedCount <= history.plainCount && fitsInCommit(suffix)) {
-      const truncateFrom = history.nextIndex - removedCount;
-      await this.client.commit(this.sessionId, suffix, { expectedVersion, truncateFrom });
-    } else {
-      await this.writeMessages(messages, { kind: "replace", expectedVersion });
+      return suffix.length > 0 ? this.writeMessages(suffix, { kind: "append", expectedVersion }) : {};
     }
+    if (removedCount > history.plainCount || !fitsInCommit(suffix)) {
+      return this.writeMessages(messages, { kind: "replace", expectedVersion });
+    }
+    const truncateFrom = history.nextIndex - removedCount;
+    const { version, nextIndex } = await this.client.commit(this.sessionId, suffix, { expectedVersion, truncateFrom });
+    return { version, nextIndex };
   }
 
-  async #writeParts(content: Buffer, { kind, expectedVersion }: WriteMode): Promise<void> {
+  async #writeParts(content: Buffer, { kind, expectedVersion }: WriteMode): Promise<Partial<Position>> {
     const writeId = randomUUID();
-    const isConditional = expectedVersion !== undefined;
-    const commitPart = (index: number, version: number | undefined) => {
-      const part = encodeControl("part", writeId, content.toString("base64", index * partSize, (index + 1) * partSize));
-      return this.client.commit(this.sessionId, [part], { expectedVersion: isConditional ? version : undefined });
-    };
+    const isConditional = expectedVersion !== undefined || kind === "replace";
+    const commitMessage = (message: string, version: number, trimBefore?: number) =>
+      this.client.commit(this.sessionId, [message], {
+        expectedVersion: isConditional ? version : undefined,
+        trimBefore,
+      });
+    const encodePart = (index: number) =>
+      encodeControl("part", writeId, content.toString("base64", index * partSize, (index + 1) * partSize));
     const partCount = Math.ceil(content.length / partSize);
     const initialPage = await this.client.readAll(this.sessionId, { lastCount: 0 });
-    const firstPart = await commitPart(0, expectedVersion);
-    const rewriteVersion = initialPage.version === 0 ? firstPart.version : initialPage.rewriteVersion;
+    const firstPart = await commitMessage(encodePart(0), expectedVersion ?? initialPage.version);
+    const { firstIndex } = firstPart;
     let lastPart = firstPart;
-    for (let index = 1; index < partCount; index++) lastPart = await commitPart(index, lastPart.version);
+    for (let index = 1; index < partCount; index++) lastPart = await commitMessage(encodePart(index), lastPart.version);
+    const lastMessage = encodeControl(kind, writeId, partCount);
+    const trimBefore = kind === "replace" ? firstIndex : undefined;
+    const { version, nextIndex } = await commitMessage(lastMessage, lastPart.version, trimBefore);
+    if (kind === "replace") return { version, firstIndex, nextIndex };
 
-    const completeWrite = (version?: number) =>
-      this.client.commit(this.sessionId, [encodeControl(kind, writeId, partCount)], {
-        expectedVersion: version,
-        trimBefore: kind === "replace" ? firstPart.firstIndex : undefined,
-      });
-    const getVersionIfIntact = () => this.#getVersionIfIntact(firstPart.firstIndex, rewriteVersion);
-    let isApplied = true;
-    if (isConditional) {
-      await completeWrite(lastPart.version);
-    } else if (kind === "append") {
-      // An append without all its parts has no effect, so the check can follow it and no other writer can starve it.
-      await completeWrite();
-      isApplied = await finishWrite(
-        this.sessionId,
-        async () => (await getVersionIfIntact()) !== undefined || this.#readWriteOutcome(writeId),
-      );
-    } else {
-      isApplied = await retryOnConflict(async () => {
-        const version = await getVersionIfIntact();
-        if (version !== undefined) await completeWrite(version);
-        return version !== undefined;
-      });
-    }
-    if (isApplied) return;
+    // An append without all its parts has no effect, so the check can follow it and no other writer can starve it.
+    const rewriteVersion = initialPage.version === 0 ? firstPart.version : initialPage.rewriteVersion;
+    const isApplied = async () => (await this.#isIntact(firstIndex, rewriteVersion)) || this.#readWriteOutcome(writeId);
+    if (isConditional || (await finishWrite(this.sessionId, isApplied))) return { version, nextIndex };
     throw new HistoryChangedError(`session ${JSON.stringify(this.sessionId)} was truncated during a write in parts`);
   }
 
@@ -202,14 +195,14 @@ export class HistoryStore {
     throw new OutcomeUnknownError(message, "");
   }
 
-  /** Returns the session's version, or undefined if a message from `fromIndex` on may have been removed. */
-  async #getVersionIfIntact(fromIndex: number, expectedRewriteVersion: number): Promise<number | undefined> {
+  /** Returns false if a message from `fromIndex` on may have been removed. */
+  async #isIntact(fromIndex: number, expectedRewriteVersion: number): Promise<boolean> {
     try {
-      const { version, firstIndex } = await this.client.stat(this.sessionId);
+      const { firstIndex } = await this.client.stat(this.sessionId);
       const { rewriteVersion } = await this.client.read(this.sessionId, { lastCount: 0 });
-      return rewriteVersion === expectedRewriteVersion && firstIndex <= fromIndex ? version : undefined;
+      return rewriteVersion === expectedRewriteVersion && firstIndex <= fromIndex;
     } catch (error) {
-      if (error instanceof NotFoundError) return undefined;
+      if (error instanceof NotFoundError) return false;
       throw error;
     }
   }

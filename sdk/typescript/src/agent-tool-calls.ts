@@ -3,29 +3,37 @@ import type { AgentInputItem } from "@openai/agents";
 
 const resultTypePattern = /_(result|output)$/;
 
-function parseId(value: unknown): string | undefined {
-  return typeof value === "string" ? value : undefined;
+export interface ToolCall {
+  toolName: string;
+  callId: string;
 }
 
-/** Returns the ID of `item` if it is a tool call. */
-export function getCallId(item: AgentInputItem | undefined): string | undefined {
+/** Returns undefined unless `item` is a tool call. */
+export function getToolCall(item: AgentInputItem | undefined): ToolCall | undefined {
   if (item?.type === "hosted_tool_call" && [item.name, item.providerData?.type].includes("mcp_approval_request")) {
-    return parseId(item.providerData?.id ?? item.id);
+    return { toolName: String(item.providerData?.name ?? item.name), callId: String(item.providerData?.id ?? item.id) };
   }
-  return item && "callId" in item && !resultTypePattern.test(item.type) ? parseId(item.callId) : undefined;
+  if (!item || !("callId" in item) || !item.callId || resultTypePattern.test(item.type)) return undefined;
+  const name = "name" in item ? item.name : item.type.replace(/_call$/, "");
+  return { toolName: "namespace" in item && item.namespace ? `${item.namespace}.${name}` : name, callId: item.callId };
 }
 
 /** Returns the ID of the tool call whose result `item` is. */
-export function getResultId(item: AgentInputItem | undefined): string | undefined {
+export function getResultId(item: AgentInputItem | undefined): unknown {
   if (item?.type === "hosted_tool_call" && item.name === "mcp_approval_response") {
-    return parseId(item.providerData?.approval_request_id);
+    return item.providerData?.approval_request_id;
   }
-  return item && "callId" in item && resultTypePattern.test(item.type) ? parseId(item.callId) : undefined;
+  return item && "callId" in item && resultTypePattern.test(item.type) ? item.callId : undefined;
 }
 
-/** Returns the IDs of the tool calls that no result follows. */
-export function findPendingIds(items: (AgentInputItem | undefined)[]): string[] {
-  const pendingIds = new Set<string | undefined>();
-  for (const item of items) pendingIds.add(getCallId(item)).delete(getResultId(item));
-  return [...pendingIds].filter((callId) => callId !== undefined);
+/** Returns the calls of `earlierCalls` and `items` that no result in `items` follows. */
+export function findPendingCalls(items: (AgentInputItem | undefined)[], earlierCalls: ToolCall[] = []): ToolCall[] {
+  const pendingCalls = [...earlierCalls];
+  for (const item of items) {
+    const call = getToolCall(item);
+    if (call) pendingCalls.push(call);
+    const answeredIndex = pendingCalls.findLastIndex(({ callId }) => callId === getResultId(item));
+    if (answeredIndex >= 0) pendingCalls.splice(answeredIndex, 1);
+  }
+  return pendingCalls;
 }

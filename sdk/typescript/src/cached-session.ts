@@ -52,7 +52,8 @@ export abstract class CachedSession<State extends SessionState, Change> {
   /** Undefined before the first read. */
   #rewriteVersion: number | undefined;
   #assembler = new RecordAssembler();
-  #queuedRead: Promise<State> | undefined;
+  /** A read that has not started. Another read shares it only while it is the last operation of the queue. */
+  #queuedRead: { result: Promise<State>; tail: object | undefined } | undefined;
   #queuedBatch: { changes: Change[]; completion: Promise<void> } | undefined;
   /** The last operation that this object has queued. */
   #queueTail: object | undefined;
@@ -71,14 +72,18 @@ export abstract class CachedSession<State extends SessionState, Change> {
   /** Returns the records that apply `changes` to `state`, which it must not modify. */
   protected abstract encodeChanges(changes: Change[]): object[] | Promise<object[]>;
 
-  /** Returns a state with every write that was acknowledged before the call. Later appends modify it. */
+  /** Returns a state with every acknowledged write, and the client's earlier calls. Later appends modify it. */
   readState(): Promise<State> {
-    this.#queuedRead ??= this.#enqueueOperation(async () => {
+    if (this.#queuedRead && this.#queuedRead.tail === getQueueTail(this.client, this.sessionId))
+      return this.#queuedRead.result;
+    this.#queuedBatch = undefined;
+    const result = this.#enqueueOperation(async () => {
       this.#queuedRead = undefined;
       await retryOnConflict(() => this.refreshState());
       return this.state;
     });
-    return this.#queuedRead;
+    this.#queuedRead = { result, tail: this.#queueTail };
+    return result;
   }
 
   /** Applies `change` atomically and in call order. Concurrent calls share one compare-and-swap. */

@@ -6,12 +6,15 @@ const maxAttemptCount = 100;
 const maxRetryDelayMs = 100;
 
 /** Repeats `operation`, with exponential backoff and jitter, while it conflicts with other writers. */
-export async function retryOnConflict<Result>(operation: () => Promise<Result>): Promise<Result> {
+export async function retryOnConflict<Result>(
+  operation: () => Promise<Result>,
+  conflictClasses = [VersionConflictError, HistoryChangedError],
+): Promise<Result> {
   for (let attemptCount = 1; ; attemptCount++) {
     try {
       return await operation();
     } catch (error) {
-      const isConflict = error instanceof VersionConflictError || error instanceof HistoryChangedError;
+      const isConflict = conflictClasses.some((conflictClass) => error instanceof conflictClass);
       if (!isConflict || attemptCount === maxAttemptCount) throw error;
     }
     await waitBeforeRetry(attemptCount);

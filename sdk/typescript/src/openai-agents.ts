@@ -1,62 +1,74 @@
-import { randomUUID } from "node:crypto";
+import { AsyncLocalStorage } from "node:async_hooks";
 import {
   type AgentInputItem,
   applySessionHistoryMutations,
+  type OpenAIResponsesCompactionOwnershipAwareSession,
+  type OpenAIResponsesCompactionResult,
   type RunContext,
+  type SessionHistoryMutation,
   type SessionHistoryRewriteArgs,
   type SessionHistoryRewriteAwareSession,
   type SessionHistoryTransactionArgs,
   type SessionHistoryTransactionAwareSession,
 } from "@openai/agents";
-import { CompactionSource } from "./agent-compaction.js";
-import { createFingerprint, extendFingerprint, type Fingerprint } from "./agent-fingerprints.js";
 import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
-import { getPauseReferences, markPausesAnswered, setPauseReference } from "./agent-pause-references.js";
-import { getDecidedIds } from "./agent-pauses.js";
-import { getRejectionTracker } from "./agent-rejections.js";
-import { RunTracker, startRead } from "./agent-runs.js";
-import { findPendingIds, getResultId } from "./agent-tool-calls.js";
+import { RunView } from "./agent-run-view.js";
+import { OpenRuns } from "./agent-runs.js";
 import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
-import { HistoryChangedError } from "./errors.js";
+import { HistoryChangedError, InvalidArgumentError, VersionConflictError } from "./errors.js";
 import { ItemCache } from "./item-cache.js";
 import { type Schema, validateOptions } from "./options.js";
 import type { Message, WriteOptions } from "./types.js";
 import {
-  validateArray,
   validateClient,
   validateInteger,
   validateLimit,
   validateObject,
   validateSessionId,
+  validateString,
 } from "./validation.js";
 
 /** The options of `replaceItems`. */
 export type ReplaceOptions = Pick<WriteOptions, "expectedVersion">;
 
+/** The options of {@link QcommitSession}. */
+export interface QcommitSessionOptions {
+  /** The result of `getResumeToken` for the paused run that this object resumes. */
+  resumeToken?: string;
+}
+
 const replaceSchema: Schema<ReplaceOptions> = { expectedVersion: validateInteger };
+const sessionSchema: Schema<QcommitSessionOptions> = { resumeToken: validateString };
+
+/** Passes a run's view through `getItems` and `addItems`, which a subclass can override with any parameters. */
+const runnerCalls = new AsyncLocalStorage<{ session: QcommitSession; view: RunView | undefined; isRead: boolean }>();
 
 /** A `Session` of the OpenAI Agents SDK. Each item is one JSON message, and each change is atomic. */
-export class QcommitSession implements SessionHistoryRewriteAwareSession, SessionHistoryTransactionAwareSession {
+export class QcommitSession
+  implements
+    SessionHistoryRewriteAwareSession,
+    SessionHistoryTransactionAwareSession,
+    OpenAIResponsesCompactionOwnershipAwareSession
+{
   /** Makes the runner pass its `RunContext`, which relates a compaction to the read of the same run. */
   readonly acceptsRunContext = true;
   readonly #client: QcommitClient;
   readonly #sessionId: string;
   readonly #itemCache = new ItemCache();
   readonly #store: HistoryStore;
-  /** The last read or compaction without a `RunContext`. */
-  #directSource: CompactionSource | undefined;
-  readonly #tracker: RunTracker;
+  readonly #runs: OpenRuns;
 
-  constructor(client: QcommitClient, sessionId: string) {
+  constructor(client: QcommitClient, sessionId: string, options: QcommitSessionOptions = {}) {
     validateClient(client);
     validateSessionId(sessionId);
+    validateOptions(options, sessionSchema);
     this.#client = client;
     this.#sessionId = sessionId;
     this.#store = new HistoryStore(client, sessionId);
-    this.#tracker = new RunTracker(sessionId);
+    this.#runs = new OpenRuns(client, sessionId, options.resumeToken);
   }
 
   getSessionId(): Promise<string> {
@@ -64,218 +76,195 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   }
 
   /** Returns the last `limit` items, or all, oldest first. It skips a message that is not a JSON object. */
-  async getItems(limit = Infinity, runContext?: RunContext): Promise<AgentInputItem[]> {
+  getItems(limit?: number, runContext?: RunContext): Promise<AgentInputItem[]>;
+  async getItems(limit = Infinity): Promise<AgentInputItem[]> {
     validateLimit("limit", limit);
     if (limit <= 0) return [];
-    const start = startRead(runContext);
-    for (let lastCount = limit; ; lastCount *= 2) {
-      const history = await this.#store.readHistory(lastCount === Infinity ? undefined : lastCount);
-      const isWholeSession = history.nextIndex - history.firstIndex < lastCount;
-      if (history.hasMissingParts && !isWholeSession) continue;
-      const items = this.#decodeHistory(history);
-      if (items.length < limit && !isWholeSession) continue;
-      const source = isWholeSession ? new CompactionSource(history.messages) : CompactionSource.fromLastItem(history);
-      const lastItems = items.slice(-limit);
-      this.#tracker.recordRead(lastItems, { ...start, source }, runContext);
-      if (!runContext) this.#directSource = CompactionSource.fromLastItem(history);
-      return lastItems;
-    }
-  }
-
-  /** Returns `item`. The runner calls this for the read that starts a run. */
-  prepareHistoryItemForModelInput(item: AgentInputItem): AgentInputItem {
-    this.#tracker.confirmModelInput(item);
-    return item;
-  }
-
-  /** Returns `items`. The runner calls this for its other reads, which the model does not receive. */
-  prepareHistoryItemsForPersistenceComparison(items: AgentInputItem[]): AgentInputItem[] {
-    this.#tracker.discardRead(items);
-    return items;
+    const call = runnerCalls.getStore();
+    return this.#runInOrder(async () => {
+      for (let lastCount = limit; ; lastCount *= 2) {
+        const history = await this.#store.readHistory(lastCount === Infinity ? undefined : lastCount);
+        const isWholeSession = history.nextIndex - history.firstIndex < lastCount;
+        if (history.hasMissingParts && !isWholeSession) continue;
+        const items = this.#decodeHistory(history);
+        if (items.length < limit && !isWholeSession) continue;
+        if (call?.session === this && call.isRead) call.view ??= RunView.fromHistory(history);
+        return items.slice(-limit);
+      }
+    });
   }
 
   /** Returns all items, and the `expectedVersion` for `replaceItems`. */
   async getItemsWithVersion(): Promise<{ items: AgentInputItem[]; version: number }> {
-    const history = await this.#store.readHistory();
-    this.#directSource = CompactionSource.fromLastItem(history);
+    const history = await this.#runInOrder(() => this.#store.readHistory());
     return { items: this.#decodeHistory(history), version: history.version };
   }
 
-  async addItems(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
+  /** The runner calls this for the read that starts a run, and passes `ownership` with the appends of that run. */
+  async getItemsWithCompactionOwnership(
+    runContext?: RunContext,
+  ): Promise<{ items: AgentInputItem[]; ownership: object }> {
+    const call = { session: this, view: undefined as RunView | undefined, isRead: true };
+    const items = await runnerCalls.run(call, () => this.getItems(undefined, runContext));
+    if (runContext && call.view) this.#runs.addView(runContext, call.view);
+    return { items, ownership: call.view ?? {} };
+  }
+
+  addItems(items: AgentInputItem[], runContext?: RunContext): Promise<void>;
+  async addItems(items: AgentInputItem[]): Promise<void> {
     const messages = encodeItems(items);
     if (messages.length === 0) return;
-    // The caller may reuse its array during the write.
-    items = [...items];
-    if (runContext) {
-      const runs = this.#tracker.getRuns(runContext);
-      this.#registerPause(items, messages, runContext, () => runs.createFingerprints(runContext));
-    }
-    await this.#runWrite(async () => {
-      // A read during the write creates another source, which may have `messages` already.
-      const directSource = runContext ? undefined : this.#directSource;
-      // Without runContext, the items may be the application's own, which no run has received.
-      const recordItems = this.#tracker
-        .getRuns(runContext)
-        .prepareAppend(items, runContext ? messages : [], runContext);
-      await this.#store.writeMessages(messages, { kind: "append" });
-      directSource?.recordWrite([], messages);
-      recordItems();
-      if (!runContext) return;
-      this.#markAnswered(runContext, new Set(items.map(getResultId)));
-      this.#registerFinalReply(items, runContext);
-    });
+    const call = runnerCalls.getStore();
+    const view = call?.session === this && !call.isRead ? call.view : undefined;
+    if (view) await this.#appendForRun(view, messages);
+    else await this.#runInOrder(() => this.#store.writeMessages(messages, { kind: "append" }));
+  }
+
+  /** Appends the items of a run. It throws `HistoryChangedError` instead of recreating a session that the run has read. */
+  async addItemsWithCompactionOwnership(
+    items: AgentInputItem[],
+    ownership: object | null,
+    runContext?: RunContext,
+  ): Promise<void> {
+    const view = ownership instanceof RunView ? ownership : runContext && this.#runs.findView(runContext, items);
+    await runnerCalls.run({ session: this, view, isRead: false }, () => this.addItems(items, runContext));
+    if (runContext && view) this.#runs.recordItems(runContext, view, items);
+  }
+
+  /** The session never starts a compaction. The runner passes receipts only to a session that has this method. */
+  runCompaction(): Promise<OpenAIResponsesCompactionResult | null> {
+    return Promise.resolve(null);
   }
 
   /**
-   * Removes the last message and returns its item, or undefined if it is not a JSON object. Concurrent
-   * callers get different items.
+   * Returns the `resumeToken` of the paused run whose `result.runContext` is `runContext`, or undefined if its runs
+   * have ended. The token describes which items the run has received, and contains none of them.
+   */
+  getResumeToken(runContext: RunContext): string | undefined {
+    validateObject("runContext", runContext);
+    const tokens = this.#runs.listTokens(runContext);
+    if (tokens.length <= 1) return tokens[0];
+    throw new InvalidArgumentError(
+      `runContext has ${tokens.length} unfinished runs; expected 1, so pass a new RunContext to each run`,
+    );
+  }
+
+  /**
+   * Removes and returns the last item. Concurrent callers get different items. A later message that is not a JSON
+   * object stays in the session.
    */
   popItem(): Promise<AgentInputItem | undefined> {
     return this.#runUpdate(async () => {
       let history = await this.#store.readHistory(1);
-      if (history.messages.every(isControl)) history = await this.#store.readHistory();
-      const offset = history.messages.findLastIndex((message) => !isControl(message));
+      if (!history.messages.some(decodeItem)) history = await this.#store.readHistory();
+      const offset = history.messages.findLastIndex(decodeItem);
       const message = history.messages[offset];
       if (!message) return undefined;
       await this.#store.updateHistory(history, history.messages.toSpliced(offset, 1));
-      const item = decodeItem(message);
-      if (!item) this.#warnOfSkippedMessages(1, history.indexes[offset]);
-      return item;
+      return decodeItem(message);
     });
   }
 
   async clearSession(): Promise<void> {
-    await this.#runWrite(() => this.#client.delete(this.#sessionId));
+    await this.#runInOrder(() => this.#client.delete(this.#sessionId));
   }
 
   /** Replaces the whole history. A reader sees either the previous items or `items`. */
   async replaceItems(items: AgentInputItem[], options: ReplaceOptions = {}): Promise<void> {
     validateOptions(options, replaceSchema);
-    const messages = encodeItems(items);
-    await this.#runWrite(() => this.#store.writeMessages(messages, { ...options, kind: "replace" }));
+    const [messages, { expectedVersion }] = [encodeItems(items), options];
+    await this.#runInOrder(() => this.#store.writeMessages(messages, { kind: "replace", expectedVersion }));
   }
 
   /**
-   * Replaces the items that the run has read or added with `items`, which summarize them. The items that others have
-   * added since follow the compaction item. Without `runContext`, it replaces those of this object's last read.
-   * It throws `HistoryChangedError` if summarized items have been removed, as by a deletion during the run.
-   * It also throws that if the run's input is unknown. The session is then unchanged.
+   * Replaces the items that the run of `runContext` has read or added with `items`, which summarize them. The items
+   * that others have added since follow the compaction item. It throws `HistoryChangedError` and changes nothing if
+   * items have been removed since the run's read, or if the request does not identify one run.
    */
   async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
-    const messages = encodeItems(items);
+    const replacement = encodeItems(items);
+    const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
     items = [...items];
-    const outcome = await this.#runWrite(() =>
-      retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext)),
-    );
-    const runs = this.#tracker.getRuns(runContext);
-    if (runContext) {
-      const decidedIds = new Set([...getDecidedIds(runContext), ...runs.findEnclosingCallIds(runContext)]);
-      if (outcome === "replaced") markPausesAnswered(runContext, this.#sessionId, decidedIds);
-      const rejections = getRejectionTracker(runContext, this.#sessionId);
-      // The compaction of one of several runs does not show that a rejected one has resumed.
-      if (rejections.unfinishedRunCount <= 1) rejections.markAnswered(decidedIds);
-      rejections.activePauseIds.clear();
-      if (outcome === "replaced") {
-        this.#registerPause(items, messages, runContext, () => [createFingerprint(new CompactionSource([]))]);
-        this.#registerFinalReply(items, runContext);
+    await this.#runUpdate(async () => {
+      const history = await this.#store.readHistory();
+      const view = runContext && this.#runs.findView(runContext);
+      if (!view || this.#runs.isAmbiguous(runContext, view, history.messages.map(decodeItem))) {
+        throw this.#createError(
+          "was not compacted, because the request does not identify the items that its run has read. " +
+            "Pass a new RunContext to each run, and resume a paused run with the option resumeToken from getResumeToken. " +
+            "Outside a run, call replaceItems with expectedVersion",
+        );
       }
-    }
-    runs.resetSources(outcome === "replaced");
-    runs.prepareAppend(items, messages, runContext)();
-    if (outcome === "replaced") return;
-    if (outcome === "unknown") {
-      throw new HistoryChangedError(
-        `session ${JSON.stringify(this.#sessionId)}: the compaction was not stored, because its run's input is unknown ` +
-          "or another run has compacted it; start a new run with a new RunContext",
+      const foreignMessages = view.findForeignMessages(history);
+      // The runner omits everything before the last compaction item from a model's input, so only one can be stored.
+      if (!foreignMessages || foreignMessages.some((message) => decodeItem(message)?.type === "compaction")) {
+        throw this.#createError("was deleted, truncated or compacted after the read of the compacted history");
+      }
+      const [summary, suffix] = [replacement.slice(0, summaryCount), replacement.slice(summaryCount)];
+      const messages = [...history.messages.filter(isControl), ...summary, ...foreignMessages, ...suffix];
+      view.recordPosition(
+        await this.#store.writeMessages(messages, { kind: "replace", expectedVersion: view.version }),
       );
-    }
-    throw new HistoryChangedError(
-      `session ${JSON.stringify(this.#sessionId)} was deleted, truncated or compacted after the read of the compacted history`,
-    );
+      this.#runs.recordItems(runContext, view, items, true);
+    });
   }
 
   /** Rewrites the history from the first changed item on, without losing a concurrent append. */
   async applyHistoryMutations(args: SessionHistoryRewriteArgs): Promise<void> {
     validateObject("args", args);
-    validateArray("mutations", args.mutations);
-    await this.#updateMessages((messages) => mutateMessages(messages, args));
+    // The copy lets the caller reuse args while the call is queued. It also refuses a replacement that cannot be stored.
+    const encodedMutations = encodeItems(args.mutations, "mutations");
+    const mutations = encodedMutations.map(
+      (json) => decodeItem(Buffer.from(json)) as unknown as SessionHistoryMutation,
+    );
+    await this.#updateMessages((messages) => mutateMessages(messages, mutations));
   }
 
   /** Applies a transaction once for its `operationId`, which the session stores until it is cleared or replaced. */
   async applyHistoryTransaction(args: SessionHistoryTransactionArgs, runContext?: RunContext): Promise<void> {
     const transaction = encodeTransaction(args);
-    await this.#updateMessages((messages) => applyTransaction(messages, transaction), runContext);
+    const items = transaction.replacement.flatMap((json) => decodeItem(Buffer.from(json)) ?? []);
+    const view = runContext && this.#runs.findView(runContext, items);
+    await this.#updateMessages((messages) => applyTransaction(messages, transaction), view);
+    if (view) this.#runs.recordItems(runContext, view, items);
   }
 
-  /** If `items` have a pending call, records in `runContext` that its run's input is one of `getInputs` and `messages`. */
-  #registerPause(
-    items: AgentInputItem[],
-    messages: Message[],
-    runContext: RunContext,
-    getInputs: () => Fingerprint[],
-  ): void {
-    const callIds = findPendingIds(items);
-    if (callIds.length === 0) return;
-    const fingerprints = getInputs().map((input) => extendFingerprint(input, messages, callIds));
-    setPauseReference(runContext, {
-      sessionId: this.#sessionId,
-      pauseId: randomUUID(),
-      callIds,
-      fingerprints,
-      isOnlyRun: getRejectionTracker(runContext, this.#sessionId).unfinishedRunCount <= 1,
-    });
-  }
-
-  /** Records the end of a run if `items` end with a reply and have no pending call. */
-  #registerFinalReply(items: AgentInputItem[], runContext: RunContext): void {
-    const lastItem = items.at(-1);
-    if (!lastItem || !("role" in lastItem) || lastItem.role !== "assistant" || findPendingIds(items).length > 0) return;
-    const hasUnansweredPause = getPauseReferences(runContext, this.#sessionId).some(({ isAnswered }) => !isAnswered);
-    getRejectionTracker(runContext, this.#sessionId).recordFinalReply(hasUnansweredPause);
-  }
-
-  #markAnswered(runContext: RunContext, callIds: Set<string | undefined>): void {
-    markPausesAnswered(runContext, this.#sessionId, callIds);
-    getRejectionTracker(runContext, this.#sessionId).markAnswered(callIds);
-  }
-
-  async #replaceReadHistory(
-    items: AgentInputItem[],
-    replacement: Message[],
-    runContext: RunContext | undefined,
-  ): Promise<"replaced" | "unknown" | "refused"> {
-    const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
-    const history = await this.#store.readHistory();
-    const concurrentMessages = runContext
-      ? this.#tracker.getRuns(runContext).findConcurrentMessages(history, runContext)
-      : (this.#directSource ?? CompactionSource.fromLastItem(history)).findConcurrentMessages(history);
-    if (!concurrentMessages) return "refused";
-    // Only the summary has the run's unstored items, so the run must not succeed without it.
-    if (concurrentMessages === "unknown") return "unknown";
-    // The runner omits everything before the last compaction item from a model's input, so only one can be stored.
-    if (concurrentMessages.some((message) => decodeItem(message)?.type === "compaction")) return "refused";
-    const messages = [...replacement.slice(0, summaryCount), ...concurrentMessages, ...replacement.slice(summaryCount)];
-    const controls = history.messages.filter(isControl);
-    await this.#store.writeMessages([...controls, ...messages], { kind: "replace", expectedVersion: history.version });
-    if (!runContext) this.#directSource &&= new CompactionSource(replacement);
-    return "replaced";
-  }
-
-  #updateMessages(update: (messages: Buffer[]) => Message[], runContext?: RunContext): Promise<void> {
+  /** It reads the history only after another writer has changed the session. */
+  #appendForRun(view: RunView, messages: Message[]): Promise<void> {
+    let attemptCount = 0;
     return this.#runUpdate(async () => {
-      const history = await this.#store.readHistory();
-      const messages = update(history.messages);
-      await this.#store.updateHistory(history, messages);
-      if (runContext) this.#tracker.getRuns(runContext).recordWrite(history.messages, messages);
+      if (attemptCount++ > 0) await this.#readForWrite(view);
+      view.recordPosition(await this.#store.writeMessages(messages, { kind: "append", expectedVersion: view.version }));
     });
   }
 
-  #runWrite<Result>(write: () => Promise<Result>): Promise<Result> {
-    return runExclusive(this.#client, this.#sessionId, write);
+  #updateMessages(update: (messages: Buffer[]) => Message[], view?: RunView): Promise<void> {
+    return this.#runUpdate(async () => {
+      const history = await this.#readForWrite(view);
+      const position = await this.#store.updateHistory(history, update(history.messages));
+      view?.recordPosition(position);
+    });
+  }
+
+  async #readForWrite(view: RunView | undefined): Promise<History> {
+    const history = await this.#store.readHistory();
+    if (view && view.version > 0 && history.version === 0) {
+      throw this.#createError("was deleted after the run's read, so the run's items were not stored");
+    }
+    view?.applyHistory(history);
+    return history;
+  }
+
+  #runInOrder<Result>(operation: () => Promise<Result>): Promise<Result> {
+    return runExclusive(this.#client, this.#sessionId, operation);
   }
 
   #runUpdate<Result>(update: () => Promise<Result>): Promise<Result> {
-    return this.#runWrite(() => retryOnConflict(update));
+    return this.#runInOrder(() => retryOnConflict(update, [VersionConflictError]));
+  }
+
+  #createError(reason: string): HistoryChangedError {
+    return new HistoryChangedError(`session ${JSON.stringify(this.#sessionId)} ${reason}`);
   }
 
   #decodeHistory(history: History): AgentInputItem[] {
@@ -302,7 +291,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
  * Applies `mutations`. An unchanged or undecodable message keeps its bytes, because decoding and
  * encoding it again could alter what another interface wrote.
  */
-function mutateMessages(messages: Buffer[], { mutations }: SessionHistoryRewriteArgs): Message[] {
+function mutateMessages(messages: Buffer[], mutations: SessionHistoryMutation[]): Message[] {
   const items = messages.map((message, index): AgentInputItem => {
     return decodeItem(message) ?? { type: "unknown", providerData: { undecodableIndex: index } };
   });
@@ -313,8 +302,6 @@ function mutateMessages(messages: Buffer[], { mutations }: SessionHistoryRewrite
     equalMessages.push(message);
     originals.set(key, equalMessages);
   }
-  // A replacement that cannot be encoded must not match an original by its lossy key.
-  encodeItems(mutations, "mutations");
   return applySessionHistoryMutations(items, mutations).flatMap<Message>(
     (item) => originals.get(JSON.stringify(item))?.shift() ?? encodeItems([item]),
   );

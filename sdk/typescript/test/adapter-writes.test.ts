@@ -43,20 +43,23 @@ test("reports an unknown outcome if an append in parts cannot be confirmed", asy
 
 test("does not repeat an append whose parts a later replacement has trimmed", async () => {
   const sessionId = randomUUID();
-  const progress = { hasReplacementPart: false, hasAppend: false };
-  let replacement: Promise<void> | undefined;
-  const replacingClient = await interceptCommits('"part"', () => {
-    progress.hasReplacementPart = true;
-    return vi.waitUntil(() => progress.hasAppend, { timeout: 60_000 });
-  });
-  const appendingClient = await interceptCommits('"qcommit"', () => {
-    progress.hasAppend = progress.hasReplacementPart;
-    replacement ??= new QcommitSession(replacingClient, sessionId).replaceItems(manyItems.map(() => user("new")));
-    return progress.hasAppend ? replacement : vi.waitUntil(() => progress.hasReplacementPart, { timeout: 60_000 });
-  });
-  const session = new QcommitSession(appendingClient, sessionId);
-  await session.addItems(manyItems);
-  expect(await session.getItems(1)).toEqual([user("new")]);
+  const replacingSession = new QcommitSession(cluster.client, sessionId);
+  const client = await interceptCommits('"append"', () =>
+    replacingSession.replaceItems(manyItems.map(() => user("new"))),
+  );
+  await expect(new QcommitSession(client, sessionId).addItems(manyItems)).rejects.toThrow(OutcomeUnknownError);
+  expect(await replacingSession.getItems(1)).toEqual([user("new")]);
+});
+
+test("leaves no item between the parts of a replacement", async () => {
+  const sessionId = randomUUID();
+  const otherSession = new QcommitSession(cluster.client, sessionId);
+  const appendOnce = vi.fn().mockImplementationOnce(() => otherSession.addItems([user("secret")]));
+  await new QcommitSession(await interceptCommits('"part"', appendOnce), sessionId).replaceItems(manyItems);
+  expect(appendOnce).toHaveBeenCalled();
+  expect(await otherSession.getItems()).toHaveLength(manyItems.length);
+  const { messages } = await cluster.client.readAll(sessionId);
+  expect(messages.filter((message) => message.includes('"secret"')).map(String)).toEqual([]);
 });
 
 test("confirms the deletion of a subpath without a later read", async () => {

@@ -76,10 +76,11 @@ test("compacts the history of the current run of a reused RunContext", async () 
 
 test("refuses the summary of a deleted history although the new one ends with an equal item", async () => {
   const { session, otherSession } = await createSessions();
-  await session.getItems();
+  const context = new RunContext();
+  await session.getItemsWithCompactionOwnership(context);
   await otherSession.clearSession();
   await otherSession.addItems([user("new"), user("thanks")]);
-  await expect(session.replaceHistoryWithCompaction([summary])).rejects.toThrow(HistoryChangedError);
+  await expect(session.replaceHistoryWithCompaction([summary], context)).rejects.toThrow(HistoryChangedError);
 });
 
 const runner = new Runner({ tracingDisabled: true });
@@ -109,6 +110,8 @@ interface ApprovalOptions {
   alwaysReject?: boolean;
   /** The number of calls that are decided before each resumption. */
   decisionCount?: number;
+  /** Resumes with a new client, as another process does. */
+  newClient?: "with token" | "without token";
 }
 
 const parameters = { type: "object" as const, properties: {}, required: [], additionalProperties: false as const };
@@ -123,7 +126,8 @@ async function runWithApproval(sessionId: string, options: ApprovalOptions) {
     hostedMcpTool({ serverLabel: "mcp", connectorId: "mcp", requireApproval: "always" }),
   ];
   const agent = createAgent([...outputs, [summary, assistantMessage("reply")]], tools, options.beforePause);
-  let result = await runner.run(agent, "question", { session: new QcommitSession(cluster.client, sessionId) });
+  let session = new QcommitSession(cluster.client, sessionId);
+  let result = await runner.run(agent, "question", { session });
   do {
     await options.duringPause?.();
     const state = await RunState.fromString<undefined, typeof agent>(agent, result.state.toString());
@@ -131,7 +135,11 @@ async function runWithApproval(sessionId: string, options: ApprovalOptions) {
       if (alwaysReject) state.reject(interruption, { alwaysReject });
       else state.approve(interruption);
     }
-    result = await runner.run(agent, state, { session: new QcommitSession(cluster.client, sessionId) });
+    const resumeToken = options.newClient === "with token" ? session.getResumeToken(result.runContext) : undefined;
+    session = new QcommitSession(options.newClient ? await cluster.connect() : cluster.client, sessionId, {
+      resumeToken,
+    });
+    result = await runner.run(agent, state, { session });
   } while (result.interruptions.length > 0);
 }
 
@@ -149,6 +157,10 @@ class CopyingSession extends QcommitSession {
 
 describe.each<[string, (sessionId: string, changeSession: () => unknown) => Promise<unknown>]>([
   ["a resumed run", (sessionId, change) => runWithApproval(sessionId, { duringPause: change })],
+  [
+    "a run that resumes with a token",
+    (sessionId, change) => runWithApproval(sessionId, { duringPause: change, newClient: "with token" }),
+  ],
   ["a subclass", (sessionId, change) => runTurn(new ContextlessSession(cluster.client, sessionId), true, change)],
   ["a copying subclass", (sessionId, change) => runTurn(new CopyingSession(cluster.client, sessionId), false, change)],
   [
@@ -247,9 +259,10 @@ describe.each(["replaceItems", "popItem", "trimBefore"])("after a removal by %s"
 
   test("refuses a direct compaction by the same object", async () => {
     const { session, otherSession } = await createSessions();
-    await session.getItems();
+    const context = new RunContext();
+    await session.getItemsWithCompactionOwnership(context);
     await removeItem(session, otherSession);
-    await expect(session.replaceHistoryWithCompaction([summary])).rejects.toThrow(HistoryChangedError);
+    await expect(session.replaceHistoryWithCompaction([summary], context)).rejects.toThrow("deleted, truncated");
   });
 });
 
@@ -261,8 +274,18 @@ async function failTurn(session: QcommitSession, context: RunContext) {
 test.each([false, true])("compacts with the RunContext of a failed run, with stream %s", async (stream) => {
   const [{ session }, context] = [await createSessions(), new RunContext()];
   await failTurn(session, context);
-  await session.popItem();
   await runTurn(session, stream, undefined, context);
+  expect(await session.getItems()).toEqual([summary, reply]);
+});
+
+test("asks for a new RunContext if a failed run of the same one has read another history", async () => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  await failTurn(session, context);
+  await session.popItem();
+  await expect(runTurn(session, false, undefined, context)).rejects.toThrow("Pass a new RunContext");
+  expect(await session.getItems()).toEqual([user("secret")]);
+  expect(() => session.getResumeToken(context)).toThrow("2 unfinished runs");
+  await runTurn(session, false);
   expect(await session.getItems()).toEqual([summary, reply]);
 });
 
@@ -350,7 +373,7 @@ test("does not attribute a compaction to a run that compacted and paused meanwhi
 test("refuses the summary of a run whose pending call the runner did not store", async () => {
   const { session } = await createSessions();
   const run = runWithApproval(await session.getSessionId(), { outputs: [[createCall("pay"), otherSummary]] });
-  await expect(run).rejects.toThrow("its run's input is unknown");
+  await expect(run).rejects.toThrow("resumeToken");
   const result = expect.objectContaining({ type: "function_call_result" }) as unknown;
   expect(await session.getItems()).toEqual([otherSummary, result]);
 });
@@ -359,7 +382,7 @@ describe.each<[string, AgentOutputItem[]]>([
   ["ends with a compaction item", [assistantMessage("other reply"), otherSummary]],
   ["pauses with the same call ID", [createCall("pay")]],
   ["pauses with another call ID", [{ ...createCall("pay"), callId: "other" }]],
-])("after another run that %s", (_, otherOutput) => {
+])("after another run that %s", (name, otherOutput) => {
   const cases = [false, true].flatMap((deletes) =>
     [false, true].flatMap((sharesContext) => [false, true].map((rejects) => ({ deletes, sharesContext, rejects }))),
   );
@@ -370,12 +393,18 @@ describe.each<[string, AgentOutputItem[]]>([
     const agent = createAgent([[createCall("pay")], otherOutput, [summary, assistantMessage("reply")]], approvalTools);
     const pausedRun = await runner.run(agent, "question", { session, context });
     if (deletes) await otherSession.clearSession();
-    const otherRun = await runner.run(agent, [user("other question")], { session: otherSession, context });
-    for (const { state } of [otherRun, pausedRun]) {
+    const otherRun = runner.run(agent, [user("other question")], { session: otherSession, context });
+    if (sharesContext && otherOutput.includes(otherSummary)) {
+      await expect(otherRun).rejects.toThrow("Pass a new RunContext");
+      expect(await session.getItems()).toHaveLength(deletes ? 0 : 4);
+      return;
+    }
+    for (const { state } of [await otherRun, pausedRun]) {
       for (const interruption of state.getInterruptions()) state[rejects ? "reject" : "approve"](interruption);
     }
     const run = runner.run(agent, pausedRun.state, { session });
-    const isRefused = deletes || otherOutput.includes(otherSummary) || (sharesContext && rejects);
+    const isAmbiguous = sharesContext || name === "pauses with the same call ID";
+    const isRefused = deletes || otherOutput.includes(otherSummary) || isAmbiguous;
     if (isRefused) await expect(run).rejects.toThrow(HistoryChangedError);
     else expect(await run.then(() => session.getItems())).toContainEqual(summary);
     const items = await session.getItems();
@@ -464,7 +493,9 @@ test.each(["approve", "reject"] as const)("does not use the pause of a finished 
     state = await RunState.fromStringWithContext(agent, state.toString(), context, { contextStrategy: "replace" });
   }
   for (const interruption of state.getInterruptions()) state[decision](interruption);
-  await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
+  const run = runner.run(agent, state, { session });
+  if (decision === "reject") await expect(run).rejects.toThrow(HistoryChangedError);
+  else expect(await run.then(() => session.getItems())).toHaveLength(6);
   expect(await session.getItems()).toContainEqual(user("other question"));
 });
 
@@ -478,9 +509,99 @@ describe.each(["pay", "nested"])("sequential runs with one RunContext and a reje
     const agent = createAgent([[createCall(toolName)], finalOutput], [...approvalTools, agentTool]);
     const { state } = await runner.run(agent, "second question", { session, context });
     for (const interruption of state.getInterruptions()) state.reject(interruption);
-    await runner.run(agent, state, { session });
+    // A rejection inside an agent tool names no stored call.
+    const resumeToken = toolName === "nested" && compacts ? session.getResumeToken(context) : undefined;
+    const resumedSession = new QcommitSession(cluster.client, await session.getSessionId(), { resumeToken });
+    await runner.run(agent, state, { session: resumedSession });
     if (compacts) expect(await session.getItems()).toEqual([otherSummary, reply]);
     await runTurn(session, false, undefined, context);
     expect(await session.getItems()).toEqual([summary, reply]);
   });
 });
+
+test("keeps the history and asks for resumeToken if a run resumes in another process without it", async () => {
+  const { session } = await createSessions();
+  const run = runWithApproval(await session.getSessionId(), { newClient: "without token" });
+  await expect(run).rejects.toThrow("resumeToken");
+  expect(await session.getItems()).toContainEqual(user("secret"));
+});
+
+test.each(["lost turn", "cleared"])(
+  "does not adopt the pause of the RunContext of another run: %s",
+  async (variant) => {
+    const [{ session }, context] = [await createSessions(), new RunContext()];
+    const agent = createAgent([[createCall("pay")], [summary, assistantMessage("reply")]], approvalTools);
+    const paused = await runner.run(agent, "question", { session });
+    if (variant === "cleared") await session.clearSession();
+    const otherAgent = createAgent([[{ ...createCall("pay"), callId: "other" }]], approvalTools);
+    await runner.run(otherAgent, "other question", { session, context });
+    const expected = await session.getItems();
+    const state = await RunState.fromStringWithContext(agent, paused.state.toString(), context, {
+      contextStrategy: "replace",
+    });
+    for (const interruption of state.getInterruptions()) state.reject(interruption);
+    await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
+    expect(await session.getItems()).toEqual(expected);
+  },
+);
+
+test.each([0, 1])("resumeToken identifies pause %i of two with the same call ID", async (pauseIndex) => {
+  const { session } = await createSessions();
+  const finalOutput = [summary, assistantMessage("reply")];
+  const agent = createAgent([[createCall("pay")], [createCall("pay")], finalOutput, finalOutput], approvalTools);
+  const firstRun = await runner.run(agent, [user("first")], { session });
+  const secondRun = await runner.run(agent, [user("second")], { session });
+  const { state: pausedState, runContext } = pauseIndex === 0 ? firstRun : secondRun;
+  const resumeRun = async (resumeToken?: string) => {
+    const state = await RunState.fromString(agent, pausedState.toString());
+    for (const interruption of state.getInterruptions()) state.reject(interruption);
+    await runner.run(agent, state, {
+      session: new QcommitSession(cluster.client, await session.getSessionId(), { resumeToken }),
+    });
+  };
+  const items = await session.getItems();
+  await expect(resumeRun()).rejects.toThrow("resumeToken");
+  expect(await session.getItems()).toEqual(items);
+  await resumeRun(session.getResumeToken(runContext));
+  expect(await session.getItems()).toEqual([summary, ...(pauseIndex === 0 ? items.slice(-2) : []), reply]);
+});
+
+test("refuses a damaged resumeToken, and that of another session", async () => {
+  const { session } = await createSessions();
+  const { runContext } = await runner.run(createAgent([[createCall("pay")]], approvalTools), "question", { session });
+  const [sessionId, resumeToken] = [await session.getSessionId(), session.getResumeToken(runContext)];
+  expect(() => new QcommitSession(cluster.client, "other", { resumeToken })).toThrow("getResumeToken");
+  expect(() => new QcommitSession(cluster.client, sessionId, { resumeToken: resumeToken?.slice(0, -4) })).toThrow(
+    "getResumeToken",
+  );
+});
+
+test.each(["beforePause", "duringPause"])("a run does not recreate a session that is deleted %s", async (hookName) => {
+  const sessionId = await (await createSessions()).session.getSessionId();
+  const run = runWithApproval(sessionId, { [hookName]: () => cluster.client.delete(sessionId) });
+  await expect(run).rejects.toThrow("was deleted after the run's read");
+  expect((await cluster.client.readAll(sessionId)).version).toBe(0);
+});
+
+test.each([true, false])(
+  "a deserialized run compacts after a failed resumption unless they share a RunContext: %s",
+  async (sharesContext) => {
+    const [{ session }, context] = [await createSessions(), sharesContext ? new RunContext() : undefined];
+    const failingAgent = createAgent([[createCall("pay")]], approvalTools);
+    const failedRun = await runner.run(failingAgent, "question", { session, context });
+    for (const interruption of failedRun.interruptions) failedRun.state.reject(interruption);
+    failingAgent.model = createAgent([], [], () => Promise.reject(new Error("rate limit"))).model;
+    await expect(runner.run(failingAgent, failedRun.state, { session })).rejects.toThrow("rate limit");
+    const agent = createAgent(
+      [[{ ...createCall("pay"), callId: "second" }], [summary, assistantMessage("reply")]],
+      approvalTools,
+    );
+    const paused = await runner.run(agent, "second question", { session, context });
+    const [state, items] = [await RunState.fromString(agent, paused.state.toString()), await session.getItems()];
+    for (const interruption of state.getInterruptions()) state.reject(interruption);
+    const run = runner.run(agent, state, { session });
+    if (sharesContext) await expect(run).rejects.toThrow("Pass a new RunContext");
+    else await run;
+    expect(await session.getItems()).toEqual(sharesContext ? items : [summary, reply]);
+  },
+);

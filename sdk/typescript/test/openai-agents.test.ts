@@ -60,7 +60,7 @@ test("limits, replaces, mutates and clears the history", async () => {
   await session.addItems([user("a"), user("b"), user("c")]);
   expect(await session.getItems(2)).toEqual([user("b"), user("c")]);
   expect(await session.getItems(0)).toEqual([]);
-  await session.replaceHistoryWithCompaction([user("summary"), createCall("before"), user("d")]);
+  await session.replaceItems([user("summary"), createCall("before"), user("d")]);
   await session.applyHistoryMutations({
     mutations: [{ type: "replace_function_call", callId: "call-1", replacement: createCall("after") }],
   });
@@ -80,14 +80,14 @@ test("restores binary data and unpaired surrogates", async () => {
   expect(await session.getItems()).toEqual(items);
 });
 
-test.each(["text", "null", '{"score":NaN}', '{"text":"\xff"}'])("skips and pops the message %s", async (text) => {
+test.each(["text", "null", '{"score":NaN}', '{"text":"\xff"}'])("skips and keeps the message %s", async (text) => {
   const session = new QcommitSession(cluster.client, text);
   await session.addItems([user("a"), user("b")]);
   await cluster.client.commit(text, [Buffer.from(text, "latin1")]);
   expect(await session.getItems()).toEqual([user("a"), user("b")]);
   expect(await session.getItems(1)).toEqual([user("b")]);
-  expect(await session.popItem()).toBeUndefined();
-  expect(await session.popItem()).toEqual(user("b"));
+  for (const expected of [user("b"), user("a"), undefined]) expect(await session.popItem()).toEqual(expected);
+  expect((await cluster.client.read(text)).messages).toEqual([Buffer.from(text, "latin1")]);
 });
 
 test("keeps the bytes of the messages that a mutation does not change", async () => {
@@ -246,14 +246,12 @@ test("completes an append in parts while another worker appends before each of i
   expect(isDeepStrictEqual(await otherSession.getItems(), expected)).toBe(true);
 });
 
-test("refuses the compaction of a history that was deleted after its read", async () => {
+test("refuses a compaction that names no run, and says what to call", async () => {
   const session = new QcommitSession(cluster.client, "compaction");
-  await session.addItems([user("secret")]);
-  const history = await session.getItems();
-  await cluster.client.delete("compaction");
-  await session.addItems([user("new")]);
-  await expect(session.replaceHistoryWithCompaction(history)).rejects.toMatchObject({ code: "history_changed" });
-  expect(await session.getItems()).toEqual([user("new")]);
-  await session.replaceHistoryWithCompaction([user("summary")]);
-  expect(await session.getItems()).toEqual([user("summary")]);
+  await session.addItems([user("a")]);
+  await expect(session.replaceHistoryWithCompaction(await session.getItems())).rejects.toMatchObject({
+    code: "history_changed",
+    message: expect.stringContaining("replaceItems with expectedVersion") as string,
+  });
+  expect(await session.getItems()).toEqual([user("a")]);
 });
