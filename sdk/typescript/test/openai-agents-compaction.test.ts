@@ -587,15 +587,15 @@ test.each([true, false])(
   "a deserialized run compacts after a failed resumption unless they share a RunContext: %s",
   async (sharesContext) => {
     const [{ session }, context] = [await createSessions(), sharesContext ? new RunContext() : undefined];
-    const failingAgent = createAgent([[createCall("pay")]], approvalTools);
-    const failedRun = await runner.run(failingAgent, "question", { session, context });
+    const agent = createAgent([[createCall("pay")]], approvalTools);
+    const failedRun = await runner.run(agent, "question", { session, context });
     for (const interruption of failedRun.interruptions) failedRun.state.reject(interruption);
-    failingAgent.model = createAgent([], [], () => Promise.reject(new Error("rate limit"))).model;
-    await expect(runner.run(failingAgent, failedRun.state, { session })).rejects.toThrow("rate limit");
-    const agent = createAgent(
-      [[{ ...createCall("pay"), callId: "second" }], [summary, assistantMessage("reply")]],
-      approvalTools,
-    );
+    agent.model = createAgent([], [], () => Promise.reject(new Error("rate limit"))).model;
+    await expect(runner.run(agent, failedRun.state, { session })).rejects.toThrow("rate limit");
+    agent.model = createAgent([
+      [{ ...createCall("pay"), callId: "second" }],
+      [summary, assistantMessage("reply")],
+    ]).model;
     const paused = await runner.run(agent, "second question", { session, context });
     const [state, items] = [await RunState.fromString(agent, paused.state.toString()), await session.getItems()];
     for (const interruption of state.getInterruptions()) state.reject(interruption);
