@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -62,7 +63,7 @@ type call struct {
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (call *call) setSession(sessionID string, class streamClass) {
-	call.sessionID, call.hash, call.class = sessionID, backend.HashSessionID(sessionID), class
+	call.sessionID, call.hash, call.class = sessionID, uint64(keyspace.HashSessionID(sessionID)), class
 }
 
 func (call *call) isWrite() bool { return call.request.Commit != nil || call.request.Delete != nil }

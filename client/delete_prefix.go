@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) deletePrefixPage(
 	}
 	// Any node can execute the request. The hash spreads different prefixes over the nodes.
 	response, err := c.execute(ctx, &call{
-		request: pb.Request{DeletePrefix: request}, hash: backend.HashSessionID(prefix), class: reads,
+		request: pb.Request{DeletePrefix: request}, hash: uint64(keyspace.HashSessionID(prefix)), class: reads,
 	})
 	return response.GetDeletePrefix(), err
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -79,7 +80,7 @@ func (c *Client) Flush(ctx context.Context, request *FlushRequest) (*FlushRespon
 	} else if details := backend.ValidateSessionID(request.SessionId); details != nil {
 		err = newRequestError(details)
 	} else {
-		_, err = c.flushPartition(ctx, backend.HashSessionID(request.SessionId), request.SessionId)
+		_, err = c.flushPartition(ctx, uint64(keyspace.HashSessionID(request.SessionId)), request.SessionId)
 	}
 	if err != nil {
 		return nil, err
@@ -145,7 +146,7 @@ func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes hashRange) {
 	lastKey := page.GetLastScannedId()
 	for _, session := range page.GetSessions() {
 		// The partition can be wider than the range that the call covers.
-		if hash := backend.HashSessionID(session.SessionId); hash >= hashes.first && hash <= hashes.last {
+		if hash := uint64(keyspace.HashSessionID(session.SessionId)); hash >= hashes.first && hash <= hashes.last {
 			r.sessions = append(r.sessions, session)
 		}
 		lastKey = max(lastKey, getSortKey(session))

@@ -5,14 +5,14 @@ import (
 	"math"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 func TestPageByRecencyIsOneRound(t *testing.T) {
 	cluster, c := startClient(t, 8, Options{})
 	for index, count := 0, 0; count < 50; index++ {
-		if id := fmt.Sprint(index); backend.HashSessionID(id) < math.MaxUint64/16 {
+		if id := fmt.Sprint(index); uint64(keyspace.HashSessionID(id)) < math.MaxUint64/16 {
 			mustCommit(t, c, newCommit(id))
 			count++
 		}

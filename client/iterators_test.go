@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -157,7 +157,7 @@ func TestListAcrossPartitionChanges(t *testing.T) {
 	var expected []string
 	for index, id := range generateNumbers(3000) {
 		// Most sessions are in one eighth of the hashes, so that its partition needs several rounds.
-		if backend.HashSessionID("a/"+id)>>61 == 0 || index%20 == 0 {
+		if uint64(keyspace.HashSessionID("a/"+id))>>61 == 0 || index%20 == 0 {
 			expected = append(expected, "a/"+id)
 			mustCommit(t, c, newCommit("a/"+id))
 		}

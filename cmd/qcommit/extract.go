@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/internal/controller/ownership"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/platform/disk"
@@ -173,22 +174,22 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 	for _, stored := range ranges {
 		if e.store != nil {
 			if err := stored.ReadSnapshotObjects(ctx, sched.NewSystemRuntime(), e.store); err != nil {
-				return fmt.Errorf("read the unpublished flush of the hashes %v from --store: %w", stored.HashRange, err)
+				return fmt.Errorf("read the unpublished flush of the hashes %v from --store: %w", stored.Range, err)
 			}
 		}
 		if stored.DamagedEntryCount > 0 {
 			fmt.Fprintf(e.errorOutput, "the hashes %v have %d log entries that are damaged in every directory\n",
-				stored.HashRange, stored.DamagedEntryCount)
+				stored.Range, stored.DamagedEntryCount)
 		}
 		if stored.LacksSnapshotEntries {
 			fmt.Fprintf(e.errorOutput, "a node with a full disk has replaced log entries of the hashes %v by a flush "+
 				"that may be unpublished; the directory of its leader has them, and so has --store until the "+
-				"objects are collected\n", stored.HashRange)
+				"objects are collected\n", stored.Range)
 		}
 		if !stored.HasLog() || !stored.IsComplete() && !e.allowsSingleReplica {
 			skippedCount++
 			fmt.Fprintf(e.errorOutput, "skipped the hashes %v: %d of 3 replicas found that are current voters\n",
-				stored.HashRange, stored.ReplicaCount)
+				stored.Range, stored.ReplicaCount)
 		} else if err := e.extractRange(ctx, stored); err != nil {
 			return err
 		}
@@ -236,7 +237,7 @@ func (e *extraction) checkLineage(ctx context.Context, log *logstore.ReadOnlySto
 
 // skipConflicts returns the sessions whose changes undo nothing in the bucket.
 func (e *extraction) skipConflicts(
-	ctx context.Context, hashRange format.HashRange, sessions []*extract.Session,
+	ctx context.Context, hashRange keyspace.Range, sessions []*extract.Session,
 ) ([]*extract.Session, error) {
 	sessionIDs := make([]string, len(sessions))
 	for index, session := range sessions {
@@ -263,7 +264,7 @@ func (e *extraction) skipConflicts(
 func (e *extraction) extractRange(ctx context.Context, stored extract.StoredRange) error {
 	sessions, err := stored.ExtractSessions()
 	if err == nil && e.store != nil {
-		sessions, err = e.skipConflicts(ctx, stored.HashRange, sessions)
+		sessions, err = e.skipConflicts(ctx, stored.Range, sessions)
 	}
 	if err != nil {
 		return err

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -25,7 +25,7 @@ func newSplitCommand() *cobra.Command {
 		Args:    withUsageHint(cobra.MaximumNArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if sessionID != "" {
-				arguments = append(arguments, clustermap.FormatID(backend.HashSessionID(sessionID)))
+				arguments = append(arguments, clustermap.FormatID(uint64(keyspace.HashSessionID(sessionID))))
 			}
 			if len(arguments) != 1 {
 				return errors.New("expected either PARTITION or --session; usage: " + command.UseLine())

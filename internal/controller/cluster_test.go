@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -283,7 +284,7 @@ func (c *testCluster) callLeaders(call func(leader backend.Backend, sessionID st
 	for index := range sessionCount {
 		sessionID := fmt.Sprint("session-", index)
 		for deadline := c.main.Elapsed() + 20*time.Second; ; c.sleep(100 * time.Millisecond) {
-			route := c.getAgent().FindRoute(backend.HashSessionID(sessionID))
+			route := c.getAgent().FindRoute(uint64(keyspace.HashSessionID(sessionID)))
 			err := fmt.Errorf("route %v has no running leader", route)
 			if leader := c.findMachine(route.GetLeaderAddress()); leader != nil && leader.node != nil {
 				err = call(leader.node.Backend(), sessionID)

@@ -8,7 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
-	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 const (
@@ -32,7 +32,7 @@ type erasureTracker struct {
 	// groupsErasedUntil holds the wall time before which each partition has reported no pending removal.
 	groupsErasedUntil map[uint64]int64
 	// ancestorsErasedUntil holds the last such time of each range that has split. Its objects hold no earlier removal.
-	ancestorsErasedUntil map[format.HashRange]int64
+	ancestorsErasedUntil map[keyspace.Range]int64
 	// isDiskErased has the decommissioned nodes that have reported so.
 	isDiskErased map[uint64]bool
 	// hasRecordedHolders is true if the last step knew all holders, and found a committed record for each.
@@ -43,13 +43,13 @@ func newErasureTracker() erasureTracker {
 	return erasureTracker{
 		nodesCleanSince: map[uint64]time.Duration{}, groupsCleanSince: map[uint64]time.Duration{},
 		groupsErasedUntil: map[uint64]int64{}, isDiskErased: map[uint64]bool{},
-		ancestorsErasedUntil: map[format.HashRange]int64{}, lastCheckpoints: map[uint64]time.Duration{},
+		ancestorsErasedUntil: map[keyspace.Range]int64{}, lastCheckpoints: map[uint64]time.Duration{},
 	}
 }
 
 // recordSplit returns the time before which the objects of parent hold no removal, or 0 if that is unknown.
 func (t *erasureTracker) recordSplit(parent *clustermap.Group) int64 {
-	hashRange := format.GetRange(parent)
+	hashRange := keyspace.GetRange(parent)
 	if _, isRecorded := t.ancestorsErasedUntil[hashRange]; !isRecorded {
 		// Later values of groupsErasedUntil belong to the left half.
 		t.ancestorsErasedUntil[hashRange] = t.groupsErasedUntil[parent.FirstHash]
@@ -177,9 +177,9 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 	}
 	if oldest := report.GetOldestAncestor(); oldest != nil && recorded != 0 {
 		// Under frequent splits a partition always has an ancestor, but not the one that its time comes from.
-		recorded = max(recorded, l.erasure.ancestorsErasedUntil[format.GetRange(oldest)])
+		recorded = max(recorded, l.erasure.ancestorsErasedUntil[keyspace.GetRange(oldest)])
 		for _, ancestor := range group.AncestorErasures {
-			if format.GetRange(ancestor) == format.GetRange(oldest) {
+			if keyspace.GetRange(ancestor) == keyspace.GetRange(oldest) {
 				recorded = max(recorded, ancestor.ErasedUntil)
 			}
 		}
@@ -187,7 +187,7 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 	isHolder := report.GetHasAncestorObjects() || report == nil && recorded != 0
 	_, wasClean := l.erasure.groupsCleanSince[group.FirstHash]
 	oldest := report.GetOldestAncestor()
-	if (wasClean || recorded == 0) && oldest != nil && format.GetRange(oldest) == format.GetRange(group) {
+	if (wasClean || recorded == 0) && oldest != nil && keyspace.GetRange(oldest) == keyspace.GetRange(group) {
 		// The ancestors are collected. The delete list has only their encrypted objects or deduplication files.
 		isHolder = false
 	}

@@ -8,10 +8,10 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -25,7 +25,7 @@ const (
 
 // FetchIndexPages returns stored pages of an index file from the first other replica that has them.
 func (a *Agent) FetchIndexPages(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
-	response, err := a.callPeers(ctx, format.GetRange(file), &message{
+	response, err := a.callPeers(ctx, keyspace.GetRange(file), &message{
 		Content: &controllerpb.ControlMessage_ReadIndexPages{
 			ReadIndexPages: &controllerpb.IndexPagesRequest{File: file, Offset: offset},
 		},
@@ -37,8 +37,8 @@ func (a *Agent) FetchIndexPages(ctx context.Context, file *formatpb.IndexFile, o
 func (a *Agent) FetchCachedCommits(
 	ctx context.Context, sessionID string, rewriteVersion, low, high uint64,
 ) (commits []format.Commit, err error) {
-	hash := backend.HashSessionID(sessionID)
-	response, err := a.callPeers(ctx, format.HashRange{First: hash, Last: hash}, &message{
+	hash := uint64(keyspace.HashSessionID(sessionID))
+	response, err := a.callPeers(ctx, keyspace.Range{First: hash, Last: hash}, &message{
 		Content: &controllerpb.ControlMessage_ReadCachedCommits{ReadCachedCommits: &controllerpb.CachedCommitsRequest{
 			SessionId: []byte(sessionID), RewriteVersion: rewriteVersion, LowIndex: low, HighIndex: high,
 		}},
@@ -53,7 +53,7 @@ func (a *Agent) FetchCachedCommits(
 }
 
 // callPeers returns the first successful response of the other replicas of hashRange.
-func (a *Agent) callPeers(ctx context.Context, hashRange format.HashRange, request *message) (*message, error) {
+func (a *Agent) callPeers(ctx context.Context, hashRange keyspace.Range, request *message) (*message, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result, calls := sched.NewFuture[*message](a.options.Runtime), sched.NewGroup(a.options.Runtime, 0)
@@ -75,10 +75,10 @@ func (a *Agent) callPeers(ctx context.Context, hashRange format.HashRange, reque
 }
 
 // findPeerAddresses returns the other members of the local groups that overlap hashRange.
-func (a *Agent) findPeerAddresses(hashRange format.HashRange) (addresses []string) {
+func (a *Agent) findPeerAddresses(hashRange keyspace.Range) (addresses []string) {
 	current := a.view.Load()
 	for _, group := range current.localGroups {
-		if group.FirstHash == GroupID || !format.GetRange(group).OverlapsRange(hashRange) {
+		if group.FirstHash == GroupID || !keyspace.GetRange(group).OverlapsRange(hashRange) {
 			continue
 		}
 		for _, member := range group.Membership.GetMembers() {

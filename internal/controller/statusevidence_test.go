@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -50,7 +51,7 @@ func TestPartitionOfSilentLeaderIsAvailableAndIsRepaired(t *testing.T) {
 func (c *testCluster) checkSessionOnAnyReplica(sessionID string, messageCount uint64) {
 	c.Helper()
 	for deadline := c.main.Elapsed() + 20*time.Second; c.main.Elapsed() <= deadline; c.sleep(100 * time.Millisecond) {
-		for _, address := range c.getAgent().FindRoute(backend.HashSessionID(sessionID)).GetAddresses() {
+		for _, address := range c.getAgent().FindRoute(uint64(keyspace.HashSessionID(sessionID))).GetAddresses() {
 			response, err := c.findMachine(address).node.Backend().Read(c.ctx, &pb.ReadRequest{SessionId: sessionID})
 			if err != nil {
 				continue

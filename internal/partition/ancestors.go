@@ -1,12 +1,13 @@
 package partition
 
 import (
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // describeAncestors returns Report.HasAncestorObjects and Report.OldestAncestor.
-func (p *partition) describeAncestors() (hasObjects bool, oldest *format.HashRange) {
+func (p *partition) describeAncestors() (hasObjects bool, oldest *keyspace.Range) {
 	var maintainer *compaction.Maintainer
 	if p.flusher != nil {
 		maintainer = p.flusher.maintenance.maintainer.Load()

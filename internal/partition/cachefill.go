@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -179,9 +179,9 @@ func (f *cacheFill) copyMemtable(ctx context.Context, index int) error {
 	if err := source.readEntries(f.log); err != nil {
 		return err
 	}
-	hashRange, writer := format.GetRange(f.manifest), m.options.DiskCache.NewWriter(ctx)
+	hashRange, writer := keyspace.GetRange(f.manifest), m.options.DiskCache.NewWriter(ctx)
 	for sessionIndex, sessionID := range source.table.sessionIDs.iterateStrings() {
-		if !hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
+		if !hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
 			continue
 		}
 		change := source.getChange(sessionIndex)

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -51,7 +52,7 @@ func TestMemtableGrowsWithoutLargeAllocations(t *testing.T) {
 func TestFlushSortsSessionsByID(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ids := rapid.SliceOfDistinct(rapid.StringMatching(`u(ser/)?(12345678)?[\x00ab]{0,3}`), rapid.ID).Draw(t, "ids")
-		source := runSource{table: newMemtable(0, nil), hashRange: format.AllHashes, scratch: &flushScratch{}}
+		source := runSource{table: newMemtable(0, nil), hashRange: keyspace.AllHashes, scratch: &flushScratch{}}
 		for _, id := range ids {
 			addTestRecord(source.table, id, format.Head{Version: 1})
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -105,7 +106,7 @@ func (v *listView) listSessions(request *pb.ListPartitionRequest) (*pb.ListParti
 // listScan merges the heads of several sources, which it receives newest first, into one page.
 type listScan struct {
 	request   *pb.ListPartitionRequest
-	hashRange format.HashRange
+	hashRange keyspace.Range
 	// A source ends after liveLimit live sessions, which is one more than a page, or after skipLimit other entries.
 	liveLimit, skipLimit int
 	// heads holds the newest head of each visited session.
@@ -122,7 +123,7 @@ func newListScan(request *pb.ListPartitionRequest, lastHash uint64, skipLimit in
 		skipLimit = math.MaxInt
 	}
 	return &listScan{
-		request: request, hashRange: format.HashRange{First: request.FirstHash, Last: lastHash},
+		request: request, hashRange: keyspace.Range{First: request.FirstHash, Last: lastHash},
 		liveLimit: int(cmp.Or(request.Limit, backend.DefaultListLimit)) + 1, skipLimit: skipLimit,
 		heads: map[string]*format.Head{},
 	}
@@ -133,7 +134,7 @@ func (s *listScan) isAfterLastID(sessionID string) bool {
 }
 
 func (s *listScan) isListed(sessionID string, head *format.Head) bool {
-	return !head.IsDeleted && s.hashRange.ContainsHash(backend.HashSessionID(sessionID))
+	return !head.IsDeleted && s.hashRange.ContainsSession(keyspace.HashSessionID(sessionID))
 }
 
 // addMemtables takes the oldest memtable first. Their IDs are not sorted.

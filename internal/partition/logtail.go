@@ -3,7 +3,7 @@ package partition
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -72,7 +72,7 @@ func (t *logTail) addUndecidedWrites(entry *raftpb.Entry) error {
 	t.lastUndecidedIndex = entry.GetIndex()
 	reader := logentry.NewRecordReader(entry.GetData())
 	for record := new(logentry.Record); reader.ReadRecord(record); {
-		t.undecidedIndexes[backend.HashSessionID(string(record.SessionID))] = entry.GetIndex()
+		t.undecidedIndexes[uint64(keyspace.HashSessionIDBytes(record.SessionID))] = entry.GetIndex()
 	}
 	return reader.Err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/bootclock"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -305,7 +306,7 @@ type Report struct {
 	// HasAncestorObjects is true while the partition keeps objects of an ancestor in the bucket.
 	HasAncestorObjects bool
 	// OldestAncestor is the range of the oldest such ancestor, or nil if that is unknown.
-	OldestAncestor *format.HashRange
+	OldestAncestor *keyspace.Range
 	// LastStoreError is empty unless the last call to the object store failed.
 	LastStoreError string
 	// Divergence is empty unless the log is behind the bucket, and BucketGap unless the bucket is behind the log.

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -148,7 +147,8 @@ func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionK
 	} else {
 		slot.payloadBytes |= unchainedFlag
 		if r.HasOpaqueCommitID() {
-			m.unchainedDeletes = append(m.unchainedDeletes, unchainedDelete{xxhash.Sum64(r.SessionID), recordIndex})
+			m.unchainedDeletes = append(m.unchainedDeletes,
+				unchainedDelete{keyspace.HashSessionIDBytes(r.SessionID), recordIndex})
 		}
 	}
 	m.records.addElement(indexed)

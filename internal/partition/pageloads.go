@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -126,7 +127,7 @@ func (m *Manager) loadPages(
 		return nil, err
 	}
 	defer slots.Release(1)
-	source.PrefetchFilters(miss, backend.HashSessionID(write.SessionID))
+	source.PrefetchFilters(miss, keyspace.HashSessionID(write.SessionID))
 	return source.LoadPages(miss, pages, isLocalOnly, func(view *tree.Tree) {
 		// The next evaluation repeats the lookups that it needs, and reports their errors.
 		if _, isFound, _ := spilled.GetHead(view, write.SessionID); !isFound {

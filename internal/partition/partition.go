@@ -365,7 +365,7 @@ func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) 
 
 // getSessionBytes returns the size of a session's unflushed payloads.
 func (p *partition) getSessionBytes(write *queuedWrite) int64 {
-	size := p.backlog.sessionBytes[write.SessionHash]
+	size := p.backlog.sessionBytes[uint64(write.SessionHash)]
 	for _, table := range p.memtables {
 		if slot := table.sessions.find(write.key); slot != nil {
 			size += slot.getPayloadBytes()

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -93,7 +94,7 @@ func querySession[T any](
 		var spilled backlog.Index
 		var miss *tree.PageMissError
 		confirm := reuseBarrier(confirmedGroup)
-		value, err := queryAfter(m, backend.HashSessionID(sessionID), confirm, func(p *partition) (T, error) {
+		value, err := queryAfter(m, uint64(keyspace.HashSessionID(sessionID)), confirm, func(p *partition) (T, error) {
 			head, err := p.getHead(sessionID, getSessionKey(sessionID), pages)
 			if err == nil {
 				return query(p, head)

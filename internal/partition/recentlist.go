@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -18,7 +19,7 @@ var errPrefixTooLarge = pb.NewError(pb.ErrorCode_ERROR_CODE_TOO_LARGE,
 // recentScan selects the most recently updated sessions of a prefix. An index by time would cost every commit an
 // update, so the scan visits all heads of the prefix instead, from the newest source to the oldest.
 type recentScan struct {
-	hashRange format.HashRange
+	hashRange keyspace.Range
 	// after is the exclusive bound of the page.
 	after backend.RecentKey
 	limit int
@@ -35,7 +36,7 @@ type recentSession struct {
 	head format.Head
 }
 
-func newRecentScan(hashRange format.HashRange, after backend.RecentKey, limit int) *recentScan {
+func newRecentScan(hashRange keyspace.Range, after backend.RecentKey, limit int) *recentScan {
 	// Sessions are spread evenly over the hashes, so 8 standard deviations above the partition's share of the limit
 	// admit every prefix within it.
 	share := backend.MaxRecentSessionCount * float64(hashRange.Last-hashRange.First) / math.MaxUint64
@@ -50,7 +51,7 @@ func (v *listView) listRecentSessions(request *pb.ListPartitionRequest) (*pb.Lis
 	if refusal != nil {
 		return nil, refusal
 	}
-	hashRange := format.HashRange{First: request.FirstHash, Last: v.lastHash}
+	hashRange := keyspace.Range{First: request.FirstHash, Last: v.lastHash}
 	scan := newRecentScan(hashRange, after, int(cmp.Or(request.Limit, backend.DefaultListLimit)))
 	v.scanMemtables(request.Prefix, scan.addUnflushedHead)
 	if err := v.backlog.ScanHeads(v.tree, request.Prefix, "", scan.addUnflushedHead); err != nil {
@@ -83,7 +84,7 @@ func (s *recentScan) addUnflushedHead(sessionID string, head format.Head) bool {
 }
 
 func (s *recentScan) addHead(sessionID string, head format.Head) bool {
-	if s.isVisited[sessionID] || !s.hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
+	if s.isVisited[sessionID] || !s.hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
 		return true
 	}
 	key := backend.RecentKey{UpdateTime: head.UpdateTime, SessionID: sessionID}

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -23,7 +24,7 @@ func TestRecentPagesHaveEachLiveSessionOnceInOrder(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			scan := newRecentScan(format.AllHashes, after, limit)
+			scan := newRecentScan(keyspace.AllHashes, after, limit)
 			(&listView{memtables: model.memtables}).scanMemtables("", scan.addUnflushedHead)
 			maps.All(model.sources[1])(scan.addUnflushedHead)
 			maps.All(model.sources[0])(scan.addHead)
@@ -51,13 +52,13 @@ func TestRecentScanAdmitsItsLimitAndEndsSoonAfter(t *testing.T) {
 		scans := make([]*recentScan, 1<<depth)
 		for index := range scans {
 			firstHash := uint64(index) << (64 - depth)
-			hashRange := format.HashRange{First: firstHash, Last: firstHash + math.MaxUint64>>depth}
+			hashRange := keyspace.Range{First: firstHash, Last: firstHash + math.MaxUint64>>depth}
 			scans[index] = newRecentScan(hashRange, backend.RecentKey{UpdateTime: math.MaxInt64}, 10)
 		}
 		visitCount := 0
 		for index := range 10 * backend.MaxRecentSessionCount {
 			id := fmt.Sprint("user/", index)
-			scan := scans[backend.HashSessionID(id)>>(64-depth)]
+			scan := scans[keyspace.HashSessionID(id)>>(64-depth)]
 			if scan.addHead(id, format.Head{UpdateTime: int64(index)}) {
 				visitCount++
 			} else if index < backend.MaxRecentSessionCount {

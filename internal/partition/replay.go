@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -60,7 +61,7 @@ func (e *evaluator) hasRecentRemoval(key sessionKey) bool {
 
 // unchainedDelete is the delete of a missing session, with the caller's own commit ID.
 type unchainedDelete struct {
-	sessionHash uint64
+	sessionHash keyspace.SessionHash
 	recordIndex int32
 }
 
@@ -83,7 +84,7 @@ func (m *memtable) collectRequests() (sessions []format.SessionRequests) {
 	for index, sessionID := range m.sessionIDs.iterateStrings() {
 		if m.hasOpaqueCommitIDs || m.hasRemoval[index] {
 			session := chain{m.records, m.lastRecords[index]}.collectRequests()
-			session.SessionHash = backend.HashSessionID(sessionID)
+			session.SessionHash = keyspace.HashSessionID(sessionID)
 			sessions = append(sessions, session)
 		}
 	}

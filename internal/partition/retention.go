@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -144,7 +145,7 @@ func scanRetentionStep(flushed *tree.Tree, cutoff int64, afterID string) (step r
 	err = flushed.ScanIdleSessions(cutoff, afterID, func(sessionID string, head format.Head, isIdle bool) bool {
 		if isIdle {
 			step.deletes = append(step.deletes, backend.Write{
-				SessionID: sessionID, SessionHash: backend.HashSessionID(sessionID),
+				SessionID: sessionID, SessionHash: keyspace.HashSessionID(sessionID),
 				IsDelete: true, ExpectedVersion: &head.Version,
 			})
 		}

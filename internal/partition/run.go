@@ -10,8 +10,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -54,7 +54,7 @@ func (m *Manager) writeRun(
 	}
 	scratch := flushScratches.Acquire()
 	defer flushScratches.Release(scratch)
-	source := runSource{table: table, hashRange: format.GetRange(manifest), scratch: scratch}
+	source := runSource{table: table, hashRange: keyspace.GetRange(manifest), scratch: scratch}
 	source.pacer = pacing.NewPacer(ctx)
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
@@ -97,7 +97,7 @@ type runSource struct {
 	entries [][]byte
 	// arena holds the entries that were read from the disk.
 	arena     mempool.Arena
-	hashRange format.HashRange
+	hashRange keyspace.Range
 	scratch   *flushScratch
 	pacer     *pacing.Pacer
 	err       error
@@ -154,7 +154,7 @@ func (s *runSource) sortSessions() []sortedSession {
 	prefixLength := ids.getCommonPrefixLength()
 	sessions := slices.Grow(s.scratch.sessions[:0], ids.getCount())
 	for index, sessionID := range ids.iterateStrings() {
-		if s.hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
+		if s.hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
 			var sortKey [8]byte
 			copy(sortKey[:], sessionID[prefixLength:])
 			sessions = append(sessions, sortedSession{binary.BigEndian.Uint64(sortKey[:]), index})

@@ -4,14 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
-	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -23,8 +22,8 @@ func (m *memtable) findLargeSessions() (sessions []*backlogpb.BacklogSession) {
 	for _, sessionID := range m.sessionIDs.iterateStrings() {
 		size := m.sessions.find(getSessionKey(sessionID)).getPayloadBytes()
 		if size*largeSessionDivisor >= m.size {
-			hash := backend.HashSessionID(sessionID)
-			sessions = append(sessions, &backlogpb.BacklogSession{Hash: hash, PayloadBytes: size})
+			hash := keyspace.HashSessionID(sessionID)
+			sessions = append(sessions, &backlogpb.BacklogSession{Hash: uint64(hash), PayloadBytes: size})
 		}
 	}
 	return sessions
@@ -55,7 +54,7 @@ func (m *Manager) writeTable(
 ) (*backlog.Table, error) {
 	scratch := flushScratches.Acquire()
 	defer flushScratches.Release(scratch)
-	content := runSource{table: sealed, hashRange: format.AllHashes, scratch: scratch, pacer: pacing.NewPacer(ctx)}
+	content := runSource{table: sealed, hashRange: keyspace.AllHashes, scratch: scratch, pacer: pacing.NewPacer(ctx)}
 	sessions, dedupRecords := content.sortSessions(), content.collectDedupRecords()
 	tree.SortDedupRecords(dedupRecords, 0, content.pacer)
 	writer := m.options.Backlog.NewWriter(ctx, &backlogpb.BacklogFooter{
@@ -79,7 +78,7 @@ func (m *Manager) writeTable(
 	for _, record := range dedupRecords {
 		writer.AddDedupRecord(record)
 	}
-	var missingHashes []uint64
+	var missingHashes []keyspace.SessionHash
 	for _, unchained := range sealed.unchainedDeletes {
 		missingHashes = append(missingHashes, unchained.sessionHash)
 	}

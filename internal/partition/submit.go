@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -32,9 +33,9 @@ func (m *Manager) Submit(submissions ...backend.Submission) {
 func (m *Manager) GetLeaderships() *backend.Leaderships { return m.leaderships }
 
 func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {
-	p := m.findPartition(write.SessionHash)
+	p := m.findPartition(uint64(write.SessionHash))
 	if p == nil {
-		m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(write.SessionHash)})
+		m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(uint64(write.SessionHash))})
 		return
 	}
 	p.queue = append(p.queue, queuedWrite{
@@ -45,7 +46,7 @@ func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedA
 
 // startRead takes the snapshot for the first attempt of a read. If that fails, Manager.Read takes over.
 func (m *Manager) startRead(request *pb.ReadRequest, continueRead func(backend.ReadFunction)) {
-	m.confirmLeader(backend.HashSessionID(request.SessionId),
+	m.confirmLeader(uint64(keyspace.HashSessionID(request.SessionId)),
 		(*replication.Group).Barrier, func(p *partition, err error) {
 			var view sessionView
 			if err == nil {

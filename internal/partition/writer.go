@@ -154,8 +154,8 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 
 // acceptWrite fills r and returns true. Otherwise it answers write without a change, or starts to load its pages.
 func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumFill float64, r *logentry.Record) bool {
-	if write.SessionHash > w.lastHash {
-		w.refuse(write, w.partition.manager.newNotLeaderError(write.SessionHash))
+	if uint64(write.SessionHash) > w.lastHash {
+		w.refuse(write, w.partition.manager.newNotLeaderError(uint64(write.SessionHash)))
 		return false
 	}
 	if isFutureCommitID(write.CommitIDTime, now) && !w.partition.group.IsCommitTimeConfirmed() {
@@ -184,7 +184,7 @@ func (w *writer) respondAfterBarrier(write queuedWrite, response *pb.Response) {
 	p := w.partition
 	p.group.Barrier(func(isConfirmed bool) {
 		if !isConfirmed {
-			response = &pb.Response{Id: write.RequestID, Error: p.newBarrierError(write.SessionHash)}
+			response = &pb.Response{Id: write.RequestID, Error: p.newBarrierError(uint64(write.SessionHash))}
 		}
 		p.manager.respond(write.sink, response)
 	})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -46,7 +46,7 @@ func (c *caller) getConnectionKey() admission.Key {
 // getPartitionKey is for capacity whose release depends on the partition of sessionID.
 func (c *caller) getPartitionKey(routes *pb.Routes, sessionID string) admission.Key {
 	key := admission.Key{Token: c.token.name, Client: c.queueClient}
-	index, _ := slices.BinarySearchFunc(routes.GetRoutes(), backend.HashSessionID(sessionID),
+	index, _ := slices.BinarySearchFunc(routes.GetRoutes(), uint64(keyspace.HashSessionID(sessionID)),
 		func(route *pb.Route, hash uint64) int { return cmp.Compare(route.LastHash, hash) })
 	// Unlike a hash, an index below 256 needs no allocation. A split shifts it, which only regroups requests.
 	key.Group = index

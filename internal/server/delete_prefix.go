@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/server/prefixdelete"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -33,7 +34,7 @@ func (s *Server) deletePrefix(
 	report := requestReport{operation: operationDeletePrefix, err: backend.ConvertError(err)}
 	if !request.DryRun && report.mayHaveSucceeded() {
 		s.auditLog.addRecord(slog.LevelInfo, "delete prefix", append(report.getAttributes(c),
-			slog.String("prefix_hash", fmt.Sprintf("%016x", backend.HashSessionID(request.Prefix))),
+			slog.String("prefix_hash", fmt.Sprintf("%016x", keyspace.HashSessionID(request.Prefix))),
 			slog.Uint64("deleted_count", response.GetDeletedCount()))...)
 	}
 	return response, err

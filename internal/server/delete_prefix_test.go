@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -42,7 +42,7 @@ func TestPrefixDeleteIsAuthorizedAndAuditedInEveryProtocol(t *testing.T) {
 			requireNoError(t, err)
 		}
 		log := waitForLog(fmt.Sprintf(`msg="delete prefix" log=audit token=tenant .* protocol=%s .*`+
-			`prefix_hash=%016x deleted_count=1\n`, protocol, backend.HashSessionID(prefix)))
+			`prefix_hash=%016x deleted_count=1\n`, protocol, keyspace.HashSessionID(prefix)))
 		if strings.Contains(log, "private") || strings.Contains(log, "deleted_count=0") {
 			t.Errorf("the log has the prefix or a dry run:\n%s", log)
 		}

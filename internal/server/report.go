@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -103,7 +104,7 @@ func (r *requestReport) getAttributes(c *caller) []slog.Attr {
 		slog.String("protocol", c.protocol), slog.String("operation", r.operation),
 	}
 	if r.sessionID != "" {
-		hash := fmt.Sprintf("%016x", backend.HashSessionID(r.sessionID))
+		hash := fmt.Sprintf("%016x", keyspace.HashSessionID(r.sessionID))
 		attributes = append(attributes, slog.String("session_hash", hash))
 	}
 	if r.err != nil {

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/qcommit/qcommit/internal/admission"
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -51,7 +51,7 @@ func TestAuditLogHasDeletesAdminCallsAndDenials(t *testing.T) {
 	f, waitForLog := startLoggingFixture(t)
 	const sessionID = "private-session"
 	deletion := &pb.DeleteRequest{SessionId: sessionID}
-	hash := fmt.Sprintf("session_hash=%016x", backend.HashSessionID(sessionID))
+	hash := fmt.Sprintf("session_hash=%016x", keyspace.HashSessionID(sessionID))
 	for _, name := range []string{"writer", "reader", "unknown"} {
 		f.post("delete", `{"session_id":"`+sessionID+`"}`, "Authorization", "Bearer "+f.tokens[name])
 		_, _ = pb.NewSessionsClient(f.dial(f.tokens[name])).Delete(t.Context(), deletion)
@@ -99,7 +99,7 @@ func TestAuditLogHasTruncationsAndTrims(t *testing.T) {
 		}
 		for _, protocol := range []string{protocolStream, protocolGRPC, protocolHTTP} {
 			log = waitForLog(fmt.Sprintf(`msg=%s log=audit token=writer .* protocol=%s .* session_hash=%016x\n`,
-				test.expected, protocol, backend.HashSessionID("a")))
+				test.expected, protocol, keyspace.HashSessionID("a")))
 		}
 	}
 	if strings.Count(log, "log=audit") != 6 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -120,7 +121,7 @@ func (b stallingBackend) Submit(submissions ...backend.Submission) {
 }
 
 func TestFullBacklogOfOnePartitionDelaysNoOtherPartition(t *testing.T) {
-	hash := backend.HashSessionID("stalled")
+	hash := uint64(keyspace.HashSessionID("stalled"))
 	routes := &pb.Routes{Routes: []*pb.Route{{LastHash: hash - 1}, {LastHash: hash}, {LastHash: math.MaxUint64}}}
 	f := startFixture(t, Options{
 		Backend: stallingBackend{newMemoryBackend(), "stalled"}, GetRoutes: func() *pb.Routes { return routes },

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -41,7 +41,7 @@ func TestClusterStartsFromABackupThatLacksAnIndexFile(t *testing.T) {
 	lostID, _, _ := format.ParseObjectKey(lostKey)
 	restoredCount := 0
 	for index := range sessionCount {
-		if id := fmt.Sprint(index); !lostID.Range.ContainsHash(backend.HashSessionID(id)) {
+		if id := fmt.Sprint(index); !lostID.Range.ContainsSession(keyspace.HashSessionID(id)) {
 			restored.requireMessages(id, "a")
 			restoredCount++
 		}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func (f *fixture) waitForEncryptedData() {
@@ -17,7 +17,7 @@ func (f *fixture) waitForEncryptedData() {
 	store, err := f.OpenStore(f.ctx)
 	requireNoError(f.t, err)
 	waitUntil(f.ctx, f.t, func() error {
-		manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+		manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 		requireNoError(f.t, err)
 		for _, manifest := range manifests {
 			for _, run := range manifest.Runs {

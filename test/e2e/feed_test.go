@@ -13,11 +13,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -85,7 +84,7 @@ func (f *fixture) waitForFeed(directory string) {
 func (f *fixture) hasManifest(isSelected func(*format.Manifest) bool) bool {
 	store, err := f.OpenStore(f.ctx)
 	requireNoError(f.t, err)
-	manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+	manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 	requireNoError(f.t, err)
 	return slices.ContainsFunc(manifests, isSelected)
 }
@@ -93,7 +92,7 @@ func (f *fixture) hasManifest(isSelected func(*format.Manifest) bool) bool {
 func (f *fixture) waitForDroppedTombstone(sessionID string) {
 	f.flushAll()
 	hasTombstone := func(manifest *format.Manifest) bool {
-		return format.GetRange(manifest).ContainsHash(xxhash.Sum64String(sessionID)) &&
+		return keyspace.GetRange(manifest).ContainsSession(keyspace.HashSessionID(sessionID)) &&
 			slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return run.OldestRemovalTime != 0 })
 	}
 	waitUntil(f.ctx, f.t, func() error {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -20,7 +21,7 @@ func startFixtureWithTwoFlushes(t *testing.T) (f *fixture, continued, deleted st
 	}
 	f.flushAll()
 	store, _ := f.listStoreKeys()
-	manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+	manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 	requireNoError(t, err)
 	f.commitMessages(continued, "b")
 	f.deleteSession(deleted)

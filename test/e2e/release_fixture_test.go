@@ -20,6 +20,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -153,7 +154,7 @@ func (w *releaseWriter) waitForRun(description string, isMatch func(*format.Mani
 	store, err := w.OpenStore(w.ctx)
 	requireNoError(w.t, err)
 	waitUntil(w.ctx, w.t, func() error {
-		manifests, err := bucket.LoadManifests(w.ctx, store, format.AllHashes)
+		manifests, err := bucket.LoadManifests(w.ctx, store, keyspace.AllHashes)
 		for _, manifest := range manifests {
 			if slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return isMatch(manifest, run) }) {
 				return nil
@@ -226,7 +227,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 	w.writeRound(4)
 	w.flushAll()
 	w.waitForRun("an inherited run", func(manifest *format.Manifest, run *formatpb.Run) bool {
-		return format.GetRange(run.File) != format.GetRange(manifest)
+		return keyspace.GetRange(run.File) != keyspace.GetRange(manifest)
 	})
 	content.Flushed = maps.Clone(w.sessions)
 	w.writeBackup(content.Backups)

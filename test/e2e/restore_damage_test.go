@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	"github.com/qcommit/qcommit/internal/devtools/fakestore"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -19,7 +19,7 @@ import (
 
 // findIDInFirstPartition returns an ID with prefix whose hash is in the first 64th of all hashes.
 func findIDInFirstPartition(prefix string) string {
-	for backend.HashSessionID(prefix) >= 1<<58 {
+	for keyspace.HashSessionID(prefix) >= 1<<58 {
 		prefix += "-"
 	}
 	return prefix
@@ -46,7 +46,7 @@ func TestRestoreWithDamagedIndexFilesSavesEverythingElse(t *testing.T) {
 			f.flushAll()
 			f.KillNodes()
 			store, _ := f.listStoreKeys()
-			manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+			manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 			requireNoError(t, err)
 			for _, id := range []format.ObjectID{
 				format.GetFileID(manifests[0].Runs[1].File), format.GetFileID(manifests[0].DedupSections[2].File),
@@ -143,7 +143,7 @@ func TestRestoreWithDamagedIndexServesNoRemovedMetadata(t *testing.T) {
 	f.flushAll()
 	f.KillNodes()
 	store, _ := f.listStoreKeys()
-	manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+	manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 	requireNoError(t, err)
 	requireNoError(t, store.Delete(f.ctx, []string{format.GetFileID(manifests[0].Runs[1].File).GetIndexKey(0)}))
 	for _, node := range f.Nodes {

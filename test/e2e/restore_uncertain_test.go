@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -26,7 +27,7 @@ func TestCommitsAfterRestoreWithLostIndexFileNeitherExposeNorLoseData(t *testing
 	f.flushAll()
 	f.KillNodes()
 	store, _ := f.listStoreKeys()
-	manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+	manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 	requireNoError(t, err)
 	requireNoError(t, store.Delete(f.ctx, []string{format.GetFileID(manifests[0].Runs[1].File).GetIndexKey(0)}))
 	for _, node := range f.Nodes {

@@ -24,8 +24,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/security"
 )
 
@@ -67,7 +67,8 @@ func (f *fixture) findLeaderIndex(sessionID string) (index int) {
 	waitUntil(f.ctx, f.t, func() error {
 		socket, routes := f.dialNode(f.Nodes[0].GRPCAddress)
 		socket.Close()
-		index = slices.Index(f.GetEndpoints(), routes.FindRoute(backend.HashSessionID(sessionID)).GetLeaderAddress())
+		index = slices.Index(f.GetEndpoints(),
+			routes.FindRoute(uint64(keyspace.HashSessionID(sessionID))).GetLeaderAddress())
 		if index < 0 {
 			return fmt.Errorf("session %q has no leader", sessionID)
 		}

@@ -16,7 +16,7 @@ const modulePrefix = "github.com/qcommit/qcommit/"
 // layers lists the directories, lowest first. A directory imports only itself and those of lower layers.
 var layers = [][]string{
 	{"proto"},
-	{"platform", "network", "admission", "gen"},
+	{"platform", "network", "admission", "gen", "keyspace"},
 	{"api", "raftlog", "objstore"},
 	{"replication", "storage", "security", "client"},
 	{"partition", "server", "transfer", "devtools"},

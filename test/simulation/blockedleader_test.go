@@ -11,8 +11,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -28,7 +28,7 @@ func useSmallDisks(s *settings) {
 // getFirstReplica returns the replica of the first session on m.
 func (s *scenario) getFirstReplica(m *machine) (replica *replication.Group) {
 	for _, group := range m.node.Host().Groups() {
-		if group.ID() <= backend.HashSessionID(s.sessions[0].id) {
+		if group.ID() <= uint64(keyspace.HashSessionID(s.sessions[0].id)) {
 			replica = group
 		}
 	}
@@ -267,11 +267,11 @@ func TestReadersIgnoreUncommittedFlush(t *testing.T) {
 		defer s.a.holdDown(false)()
 		s.network.filterFrame = nil
 
-		check, hash := bucket.NewIndexCheck(s.main, s.store.content), backend.HashSessionID(s.sessions[0].id)
+		check, hash := bucket.NewIndexCheck(s.main, s.store.content), keyspace.HashSessionID(s.sessions[0].id)
 		manifests, err := check.LoadManifests(context.Background())
 		s.requireSuccess(err)
 		manifests = slices.DeleteFunc(manifests, func(m *format.Manifest) bool {
-			return !format.GetRange(m).ContainsHash(hash)
+			return !keyspace.GetRange(m).ContainsSession(hash)
 		})
 		adopted, unpublished, err := check.AdoptFlushes(context.Background(), manifests)
 		s.requireSuccess(err)

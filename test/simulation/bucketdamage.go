@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/devtools/history"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -92,7 +93,8 @@ func (sim *simulatedCluster) damageBucket(*machine) {
 }
 
 func (sim *simulatedCluster) isQuarantined(key string) bool {
-	manifests, _ := bucket.LoadManifests(context.Background(), sim.store.content, format.AllHashes) // Exports check it.
+	// Exports check the error.
+	manifests, _ := bucket.LoadManifests(context.Background(), sim.store.content, keyspace.AllHashes)
 	for _, manifest := range manifests {
 		for _, object := range format.GetQuarantinedObjects(manifest.Runs...) {
 			if object.Key == key {

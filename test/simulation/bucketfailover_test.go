@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 )
 
@@ -27,7 +27,7 @@ func TestFailoverToOutdatedBucketLosesNoCommit(t *testing.T) {
 		s.store.content = replica
 		for _, session := range s.sessions {
 			// The outdated partition stays idle, so it does not detect the gap.
-			if backend.HashSessionID(session.id)>>63 != backend.HashSessionID(s.sessions[0].id)>>63 {
+			if keyspace.HashSessionID(session.id)>>63 != keyspace.HashSessionID(s.sessions[0].id)>>63 {
 				s.requireWrite(s.newAppend(session.id))
 			}
 		}

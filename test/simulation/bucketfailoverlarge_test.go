@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 )
 
 // findSessionGroup returns the first hash and the leader of the partition of sessionID.
 func (s *scenario) findSessionGroup(sessionID string) (firstHash uint64, leader *machine) {
 	for _, view := range s.inspectGroups() {
-		if view.id <= backend.HashSessionID(sessionID) {
+		if view.id <= uint64(keyspace.HashSessionID(sessionID)) {
 			firstHash, leader = view.id, view.findLeader().machine
 		}
 	}

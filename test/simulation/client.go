@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/devtools/history"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -127,7 +128,7 @@ func callMachine[T any](
 }
 
 func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.ReadResponse, error) {
-	return callBackend(c, backend.HashSessionID(request.SessionId), attemptLimit,
+	return callBackend(c, uint64(keyspace.HashSessionID(request.SessionId)), attemptLimit,
 		c.timeout+time.Duration(request.WaitMs)*time.Millisecond,
 		func(ctx context.Context, b backend.Backend) (*pb.ReadResponse, error) {
 			response, err := c.readFromBackend(ctx, b, request)
@@ -156,7 +157,7 @@ func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.Rea
 }
 
 func (c *client) statSession(sessionID string, attemptLimit int) (*pb.StatResponse, error) {
-	return callBackend(c, backend.HashSessionID(sessionID), attemptLimit, c.timeout,
+	return callBackend(c, uint64(keyspace.HashSessionID(sessionID)), attemptLimit, c.timeout,
 		func(ctx context.Context, b backend.Backend) (*pb.StatResponse, error) {
 			return b.Stat(ctx, &pb.StatRequest{SessionId: sessionID})
 		},
@@ -220,7 +221,7 @@ func (c *client) flushSessions(sessionID string, attemptLimit int) (err error) {
 	if sessionID == "" {
 		err = visitPartitions(flushPartition)
 	} else {
-		_, err = flushPartition(backend.HashSessionID(sessionID))
+		_, err = flushPartition(uint64(keyspace.HashSessionID(sessionID)))
 	}
 	c.operations = append(c.operations, history.NewFlush(c.finishCall(call), sessionID, err))
 	// An export at the same instant would count as concurrent with the flush, and could be stale.

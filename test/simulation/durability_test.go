@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/devtools/history"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -339,13 +340,13 @@ func TestQueriesEndWhileQuorumDisksAreStalled(t *testing.T) {
 				return struct{}{}, query(ctx, s.a.node.Backend())
 			})
 		}
-		hash := backend.HashSessionID(s.sessions[0].id)
+		hash := keyspace.HashSessionID(s.sessions[0].id)
 		trackQuery(func(ctx context.Context, b backend.Backend) error {
 			_, err := b.Read(ctx, &pb.ReadRequest{SessionId: s.sessions[0].id})
 			return err
 		})
 		trackQuery(func(ctx context.Context, b backend.Backend) error {
-			_, err := b.ListPartition(ctx, &pb.ListPartitionRequest{FirstHash: hash})
+			_, err := b.ListPartition(ctx, &pb.ListPartitionRequest{FirstHash: uint64(hash)})
 			return err
 		})
 		s.sleep(3 * time.Second)

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -127,7 +127,7 @@ func TestErasureIsPendingWhileOtherHalfNeedsParentObjects(t *testing.T) {
 			s.requireWrite(s.newAppend(s.generateTransientID()))
 		}
 		deletion := s.createTransientSession()
-		hash := backend.HashSessionID(deletion.getSessionID())
+		hash := uint64(keyspace.HashSessionID(deletion.getSessionID()))
 		// The partitions without the session cannot upload their copy of the parent's data.
 		s.store.intercept = func(call storeCall) storeOutcome {
 			var first, last uint64

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 )
@@ -152,7 +152,7 @@ func TestSaturatedLeaderHandsOverInOneTerm(t *testing.T) {
 		}
 		s.sleep(500 * time.Millisecond)
 		index := slices.IndexFunc(s.inspectGroups(), func(view *groupView) bool {
-			return view.id > backend.HashSessionID(s.sessions[0].id)
+			return view.id > uint64(keyspace.HashSessionID(s.sessions[0].id))
 		}) - 1
 		leader := s.inspectGroups()[index].findLeader()
 		term := leader.Term()

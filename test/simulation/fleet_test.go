@@ -133,7 +133,9 @@ func (f *fleet) startCall() {
 		panic(err)
 	}
 	routes := drawElement(f.random, f.routes...)
-	route := routes[slices.IndexFunc(routes, func(r *clientRoute) bool { return write.SessionHash <= r.lastHash })]
+	route := routes[slices.IndexFunc(routes, func(r *clientRoute) bool {
+		return uint64(write.SessionHash) <= r.lastHash
+	})]
 	call := &fleetCall{route: route, session: session, write: write, startTime: f.scheduler.Elapsed()}
 	f.calls, route.calls = append(f.calls, call), append(route.calls, call)
 	f.sendAttempt(call)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
@@ -227,7 +228,7 @@ func TestPartitionOpensAfterCollectionOfAncestorsIndexFile(t *testing.T) {
 			s.requireWrite(request)
 		}
 		s.requireFlush()
-		parentKeys := s.listKeys(format.ObjectPrefix + format.AllHashes.String())
+		parentKeys := s.listKeys(format.ObjectPrefix + keyspace.AllHashes.String())
 		var splitManifestKey string
 		s.store.intercept = func(call storeCall) storeOutcome {
 			if !call.isPut(format.ManifestPrefix + "8000000000000000-") {

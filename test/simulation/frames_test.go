@@ -8,8 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/network/transport"
 )
 
@@ -39,7 +39,7 @@ type groupScenario struct {
 // assigns the roles when every replica has that commit.
 func (s *scenario) selectGroup(groupID uint64) *groupScenario {
 	s.sessions = s.sessions[:1]
-	for number := 0; backend.HashSessionID(s.sessions[0].id)-groupID >= 1<<56; number++ {
+	for number := 0; uint64(keyspace.HashSessionID(s.sessions[0].id))-groupID >= 1<<56; number++ {
 		s.sessions[0].id = fmt.Sprint("a/", number)
 	}
 	s.commitToAllSessions()

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -52,7 +52,8 @@ func (p pageCache) selectRecoveredSessions(survivor *machine, response *pb.Recov
 		return selected // It has lost its power since the response.
 	}
 	for id, page := range p {
-		name := clustermap.FormatGroupID(survivor.node.Agent().FindRoute(backend.HashSessionID(id)).GetFirstHash())
+		name := clustermap.FormatGroupID(
+			survivor.node.Agent().FindRoute(uint64(keyspace.HashSessionID(id))).GetFirstHash())
 		if slices.ContainsFunc(response.Groups, func(group *pb.RecoveredGroup) bool { return group.Name == name }) {
 			selected[id] = page
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -67,7 +68,7 @@ func (l *outageLoad) runSecond() {
 			SessionId: fmt.Sprint("load/", index), CommitId: l.generateCommitID(),
 			Messages: [][]byte{getOutageMessage(index, l.messageCounts[index])},
 		})
-		findLeaderOfHash(groups, write.SessionHash).node.Backend().Submit(
+		findLeaderOfHash(groups, uint64(write.SessionHash)).node.Backend().Submit(
 			backend.Submission{Writes: []backend.Write{write}, Sink: l})
 		l.messageCounts[index]++
 		l.sentCount++
@@ -84,7 +85,7 @@ func (l *outageLoad) runFor(duration time.Duration) {
 func (l *outageLoad) verifySessions() {
 	for index, count := range l.messageCounts {
 		sessionID := fmt.Sprint("load/", index)
-		leader := findLeaderOfHash(l.inspectGroups(), backend.HashSessionID(sessionID))
+		leader := findLeaderOfHash(l.inspectGroups(), uint64(keyspace.HashSessionID(sessionID)))
 		for next := 0; next < count; {
 			page, err := callMachine(l.simulatedCluster, leader,
 				time.Minute, func(ctx context.Context) (*pb.ReadResponse, error) {

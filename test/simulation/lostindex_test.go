@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -13,7 +14,7 @@ import (
 // must exist again when test returns.
 func runLostIndexScenario(t *testing.T, test func(s *scenario)) {
 	runFailoverScenario(t, func(s *scenario, _, _ func()) {
-		manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
+		manifests, err := bucket.LoadManifests(context.Background(), s.store.content, keyspace.AllHashes)
 		s.requireSuccess(err)
 		var indexKeys []string
 		for _, manifest := range manifests {

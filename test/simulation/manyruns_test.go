@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // A partition has hundreds of runs after it has drained a backlog. Each restore and recovery reads their
@@ -16,7 +16,7 @@ func TestRestoreCheckReadsRunsConcurrently(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.commitMarker()
 		s.requireFlush()
-		manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
+		manifests, err := bucket.LoadManifests(context.Background(), s.store.content, keyspace.AllHashes)
 		if err != nil {
 			s.fail("load the manifests: %w", err)
 		}

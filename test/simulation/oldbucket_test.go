@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -131,7 +132,7 @@ func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
 
 // isPublishedReplacement is false before the edit of the merge, when the loss of key would only repeat that merge.
 func (s *scenario) isPublishedReplacement(key string) bool {
-	manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
+	manifests, err := bucket.LoadManifests(context.Background(), s.store.content, keyspace.AllHashes)
 	s.requireSuccess(err)
 	id, _, _ := format.ParseObjectKey(key)
 	for _, manifest := range manifests {
@@ -179,7 +180,7 @@ func TestLeaderPublishesNothingBesideForeignManifest(t *testing.T) {
 		s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
 		s.requireFlush()
 		s.requireWrite(s.newAppend(id))
-		manifests, err := bucket.LoadManifests(ctx, s.store.content, format.AllHashes)
+		manifests, err := bucket.LoadManifests(ctx, s.store.content, keyspace.AllHashes)
 		s.requireSuccess(err)
 		var foreignKeys []string
 		for _, foreign := range manifests {

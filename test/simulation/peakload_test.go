@@ -11,6 +11,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -80,7 +81,7 @@ func (f *fleet) checkSessions() {
 	c := f.newClient()
 	for _, session := range f.sessions {
 		readers.Go(func() error {
-			response, err := callBackend(c, backend.HashSessionID(session.id), 20, fleetTimeout,
+			response, err := callBackend(c, uint64(keyspace.HashSessionID(session.id)), 20, fleetTimeout,
 				func(ctx context.Context, b backend.Backend) (*pb.StatResponse, error) {
 					return b.Stat(ctx, &pb.StatRequest{SessionId: session.id})
 				}, nil)

@@ -7,8 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -145,7 +144,7 @@ func TestRetriedPublicationCompletesExtraction(t *testing.T) {
 		}
 		checkCompleteness := func(expected bool) error {
 			return s.visitStoredRanges([]*machine{s.c}, isPublished, func(stored extract.StoredRange) error {
-				if stored.ContainsHash(xxhash.Sum64String(s.sessions[0].id)) &&
+				if stored.ContainsSession(keyspace.HashSessionID(s.sessions[0].id)) &&
 					stored.LacksSnapshotEntries == expected {
 					return fmt.Errorf("LacksSnapshotEntries = %t, expected %t", expected, !expected)
 				}

@@ -9,8 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -185,7 +185,7 @@ func TestRecoverRefusesSurvivorThatMissedSplit(t *testing.T) {
 		s.DeadNodeTimeout = 15 * time.Second
 	}, func(s *scenario) {
 		s.withholdEntriesFromC()
-		if err := s.splitAtHash(fmt.Sprintf("%016x", backend.HashSessionID(s.sessions[0].id))); err != nil {
+		if err := s.splitAtHash(fmt.Sprintf("%016x", keyspace.HashSessionID(s.sessions[0].id))); err != nil {
 			s.fail("split: %w", err)
 		}
 		err := s.recoverAfterMissedReplacement()

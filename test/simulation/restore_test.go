@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -263,7 +263,7 @@ func TestAbandonedManifestsOfReleaseAreIgnored(t *testing.T) {
 	runScenario(t, useShortErasure, func(s *scenario) {
 		s.writeFlushedAndUnflushed()
 		ctx := context.Background()
-		published, err := bucket.LoadManifests(ctx, s.store.content, format.AllHashes)
+		published, err := bucket.LoadManifests(ctx, s.store.content, keyspace.AllHashes)
 		s.requireSuccess(err)
 		abandoned, err := bucket.BuildRestoredManifests(published, 2, 0)
 		s.requireSuccess(err)
@@ -448,7 +448,7 @@ func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 				s.sleep(3 * time.Minute) // The maintenance collects all older manifests.
 				expected, r := s.readBucket(), s.startRestoration()
 				r.holdOldMachinesDown(false)
-				manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
+				manifests, err := bucket.LoadManifests(context.Background(), s.store.content, keyspace.AllHashes)
 				s.requireSuccess(err)
 				lost := format.GetManifestID(manifests[0])
 				keys := s.listKeys(format.ManifestPrefix + "0000000000000000")
@@ -461,7 +461,7 @@ func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 				s.requireSuccess(s.callInitialize(r.candidates, request))
 				restored := s.readBucket()
 				for _, checked := range s.sessions {
-					isLost := lost.Range.ContainsHash(backend.HashSessionID(checked.id))
+					isLost := lost.Range.ContainsSession(keyspace.HashSessionID(checked.id))
 					if isKept := reflect.DeepEqual(restored[checked.id], expected[checked.id]); isKept == isLost {
 						s.fail("session %q: restored is %t, expected %t", checked.id, isKept, !isLost)
 					}
@@ -474,7 +474,7 @@ func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 }
 
 // checkRetainedKeys requires that the keys of a lost partition stay until the operator deletes its marker.
-func (s *scenario) checkRetainedKeys(lost format.HashRange, generation uint64) {
+func (s *scenario) checkRetainedKeys(lost keyspace.Range, generation uint64) {
 	listLostKeys := func() []string {
 		isOtherKey := func(key string) bool { return !strings.Contains(key, fmt.Sprintf("/%v/%d-", lost, generation)) }
 		return slices.DeleteFunc(s.listKeys(""), isOtherKey)

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -60,7 +60,7 @@ func useDiskCache(s *settings) {
 func (s *scenario) assignRoles() {
 	s.waitUntil("the repair of all groups", s.checkReplication)
 	for _, view := range s.inspectGroups() {
-		if view.id <= backend.HashSessionID(s.sessions[0].id) {
+		if view.id <= uint64(keyspace.HashSessionID(s.sessions[0].id)) {
 			s.a = view.findLeader().machine
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -45,7 +45,7 @@ func (sim *simulatedCluster) hasTwoSlowClocks(refused *attempt) bool {
 	leader := refused.target
 	var members []*rpb.Member
 	for _, group := range leader.node.Host().Groups() {
-		if group.ID() <= backend.HashSessionID(refused.request.getSessionID()) {
+		if group.ID() <= uint64(keyspace.HashSessionID(refused.request.getSessionID())) {
 			members = group.Membership().Members
 		}
 	}

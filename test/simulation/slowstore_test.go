@@ -61,7 +61,7 @@ func (l *steadyLoad) submitCommit(groups []*groupView) {
 	_, _ = l.payloads.Read(message)
 	sessionID := fmt.Sprint("load/", l.random.IntN(1000))
 	write, _ := backend.PrepareCommit(&pb.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}})
-	if leader := findLeaderOfHash(groups, write.SessionHash); leader != nil {
+	if leader := findLeaderOfHash(groups, uint64(write.SessionHash)); leader != nil {
 		leader.node.Backend().Submit(backend.Submission{Writes: []backend.Write{write}, Sink: l})
 	}
 }

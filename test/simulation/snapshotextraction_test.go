@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -34,14 +35,14 @@ func (s *scenario) extractWithStore(machines ...*machine) (sessions storedSessio
 // deleteUnpublishedIndexFiles has the effect of a restored cluster's search for orphans.
 func (s *scenario) deleteUnpublishedIndexFiles() {
 	ctx, isPublished := context.Background(), map[format.ObjectID]bool{}
-	manifests, err := bucket.LoadManifests(ctx, s.store.content, format.AllHashes)
+	manifests, err := bucket.LoadManifests(ctx, s.store.content, keyspace.AllHashes)
 	s.requireSuccess(err)
 	for _, manifest := range manifests {
 		for _, run := range manifest.Runs {
 			isPublished[format.GetFileID(run.File)] = true
 		}
 	}
-	s.requireSuccess(bucket.ListRangeKeys(ctx, s.store.content, format.ObjectPrefix, format.AllHashes,
+	s.requireSuccess(bucket.ListRangeKeys(ctx, s.store.content, format.ObjectPrefix, keyspace.AllHashes,
 		func(key string) error {
 			if id, isData, _ := format.ParseObjectKey(key); isData || isPublished[id] {
 				return nil

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -128,7 +128,7 @@ func (s *scenario) requireTimelyErasure(duration time.Duration) {
 func TestUncollectedAncestorIsReportedOverdueDuringSplits(t *testing.T) {
 	runScenario(t, func(s *settings) { s.EraseDeadline = 40 * time.Second }, func(s *scenario) {
 		deletion := s.createTransientSession()
-		for backend.HashSessionID(deletion.getSessionID()) < 1<<63 { // A pending erasure would delay the splits.
+		for keyspace.HashSessionID(deletion.getSessionID()) < 1<<63 { // A pending erasure would delay the splits.
 			deletion = s.createTransientSession()
 		}
 		s.store.intercept = func(call storeCall) storeOutcome {

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -32,7 +32,7 @@ func runSplitScenario(t *testing.T, script func(*splitScenario)) {
 	runScenario(t, configure, func(base *scenario) {
 		s := &splitScenario{groupScenario: base.selectGroup(leftHalfID)}
 		right := &session{id: "b/"}
-		for number := 0; backend.HashSessionID(right.id)-rightHalfID >= 1<<56; number++ {
+		for number := 0; uint64(keyspace.HashSessionID(right.id))-rightHalfID >= 1<<56; number++ {
 			right.id = fmt.Sprint("b/", number)
 		}
 		s.sessions = append(s.sessions, right)

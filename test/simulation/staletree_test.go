@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -54,7 +54,7 @@ func TestReadWaitsForTreeThatReplacesCollectedObjects(t *testing.T) {
 	runScenario(t, useShortErasureAndSmallCache, func(s *scenario) {
 		const rightHash, responseDelay = 1 << 63, 5 * time.Second
 		sessionID := "right"
-		for backend.HashSessionID(sessionID) < rightHash {
+		for keyspace.HashSessionID(sessionID) < rightHash {
 			sessionID += "/"
 		}
 		s.commitMoreThanCacheSize(sessionID)

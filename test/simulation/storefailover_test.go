@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -169,7 +170,7 @@ func runLostMergeObjectScenario(t *testing.T, isData bool) {
 			}
 		}
 		s.sleep(10 * time.Second)
-		manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
+		manifests, err := bucket.LoadManifests(context.Background(), s.store.content, keyspace.AllHashes)
 		s.requireSuccess(err)
 		missing, err := bucket.FindLostObjects(context.Background(), s.main, s.store.content, manifests)
 		if err != nil || len(missing.Examples) > 0 {

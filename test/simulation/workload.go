@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -99,7 +99,8 @@ func (c *client) runPipelinedWrites(chosen *session) {
 	for range 2 + c.random.IntN(3) {
 		requests = append(requests, c.drawWriteRequest(drawElement(c.random, chosen, c.chooseSession())))
 	}
-	attempts := c.submitWrites(c.chooseMachine(backend.HashSessionID(chosen.id)), c.network.drawLatency(), requests...)
+	attempts := c.submitWrites(c.chooseMachine(uint64(keyspace.HashSessionID(chosen.id))),
+		c.network.drawLatency(), requests...)
 	for _, submitted := range attempts {
 		_, err := submitted.result.Wait(context.Background(), c.timeout/4)
 		if err != nil && submitted.request.hasCommitID() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/devtools/history"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -183,12 +184,12 @@ func (sim *simulatedCluster) isPublished(value marker) (isFound bool) {
 // writeSession retries request up to attemptLimit times. Without a commit ID it does not retry an
 // unknown outcome.
 func (c *client) writeSession(request writeRequest, attemptLimit int) (*pb.Response, error) {
-	hash := backend.HashSessionID(request.getSessionID())
+	hash := keyspace.HashSessionID(request.getSessionID())
 	for attemptCount := 1; ; attemptCount++ {
-		submitted := c.submitWrites(c.chooseMachine(hash), c.network.drawLatency(), request)[0]
+		submitted := c.submitWrites(c.chooseMachine(uint64(hash)), c.network.drawLatency(), request)[0]
 		response, err := submitted.result.Wait(context.Background(), c.timeout)
 		isUnknown := response == nil || response.GetError().GetCode() == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
-		if !c.prepareRetry(hash, err) || attemptCount == attemptLimit || isUnknown && !request.hasCommitID() {
+		if !c.prepareRetry(uint64(hash), err) || attemptCount == attemptLimit || isUnknown && !request.hasCommitID() {
 			return response, err
 		}
 	}

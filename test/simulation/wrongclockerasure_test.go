@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -87,7 +87,7 @@ func (s *scenario) createSessionsLedBy(leader *machine, idTimeOffset time.Durati
 	s.waitUntil("sessions in a partition of "+leader.address, func() error {
 		sessionID, isLeading := s.generateTransientID(), false
 		for _, view := range s.inspectGroups() {
-			if view.id <= backend.HashSessionID(sessionID) {
+			if view.id <= uint64(keyspace.HashSessionID(sessionID)) {
 				isLeading = view.findLeader().machine == leader
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -59,7 +60,7 @@ type Write struct {
 	ClientKey uint64
 
 	SessionID   string
-	SessionHash uint64
+	SessionHash keyspace.SessionHash
 	IsDelete    bool
 
 	// Payload is the messages in the payload encoding.

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -91,7 +92,7 @@ func (w *Write) setIdentifiers(sessionID, commitID string) *pb.Error {
 		return err
 	}
 	w.SessionID = strings.Clone(sessionID)
-	w.SessionHash = HashSessionID(sessionID)
+	w.SessionHash = keyspace.HashSessionID(sessionID)
 	if commitID == "" {
 		return nil
 	}

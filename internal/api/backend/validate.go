@@ -4,8 +4,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
-
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -15,11 +13,6 @@ const (
 	// maxDeleteCursorSize covers a session ID and the version bounds of 49,000 partitions, in base64.
 	maxDeleteCursorSize = 1 << 20
 )
-
-// HashSessionID returns the hash that selects the session's partition.
-func HashSessionID(id string) uint64 {
-	return xxhash.Sum64String(id)
-}
 
 // ValidateSessionID checks that id is 1 to MaxSessionIDSize bytes of UTF-8 without control characters.
 func ValidateSessionID(id string) *pb.Error {

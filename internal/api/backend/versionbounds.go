@@ -3,6 +3,8 @@ package backend
 import (
 	"cmp"
 	"slices"
+
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // VersionBound is the next version of the hash range that ends with LastHash, inclusive.
@@ -14,7 +16,7 @@ type VersionBounds []VersionBound
 
 // IsEarlier reports whether version was assigned to the session before the bounds were read.
 func (b VersionBounds) IsEarlier(sessionID string, version uint64) bool {
-	index, _ := slices.BinarySearchFunc(b, HashSessionID(sessionID),
+	index, _ := slices.BinarySearchFunc(b, uint64(keyspace.HashSessionID(sessionID)),
 		func(bound VersionBound, hash uint64) int { return cmp.Compare(bound.LastHash, hash) })
 	return index < len(b) && version < b[index].NextVersion
 }

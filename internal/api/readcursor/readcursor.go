@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -28,7 +29,7 @@ var ErrHistoryChanged = errors.New("session history changed between pages")
 
 // FormatCursor returns the text form of the position after page, which is nil for a missing session.
 func FormatCursor(sessionID string, page *pb.ReadResponse) string {
-	hash := backend.HashSessionID(sessionID)
+	hash := uint64(keyspace.HashSessionID(sessionID))
 	return formatFields(hash, page.GetRewriteVersion(), page.GetNextIndex(), page.GetClusterId())
 }
 
@@ -65,7 +66,7 @@ func (p *Position) ApplyCursor(cursor string) *pb.Error {
 	if !isValid || cursor != formatFields(hash, rewriteVersion, nextIndex, clusterID) {
 		return backend.NewInvalidArgumentError("cursor is %.100q; expected the cursor of a watch", cursor)
 	}
-	if hash != backend.HashSessionID(p.Request.SessionId) {
+	if hash != uint64(keyspace.HashSessionID(p.Request.SessionId)) {
 		return backend.NewInvalidArgumentError("cursor %q belongs to another session than %q",
 			cursor, p.Request.SessionId)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -47,9 +48,9 @@ func (b *abandonment) findLeaderWithLostManifest(ctx context.Context) (*controll
 			continue
 		}
 		isOlder := func(stored *format.Manifest) bool {
-			hashRange := format.GetRange(stored)
+			hashRange := keyspace.GetRange(stored)
 			isLost := lostRanges[hashRange] != nil || stored.LastVersion < leader.PublishedVersion
-			return isLost && hashRange.OverlapsRange(format.GetRange(leader))
+			return isLost && hashRange.OverlapsRange(keyspace.GetRange(leader))
 		}
 		if slices.ContainsFunc(manifests, isOlder) {
 			return leader, nil

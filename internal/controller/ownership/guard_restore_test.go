@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/qcommit/qcommit/internal/controller/ownership"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
@@ -63,7 +64,7 @@ func (s takeoverStore) Put(ctx context.Context, key string, data []byte) (err er
 
 func TestManifestOfReplacedClusterDoesNotCountAsStored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		manifest := format.NewManifest(1, format.AllHashes.First, format.AllHashes.Last)
+		manifest := format.NewManifest(1, keyspace.AllHashes.First, keyspace.AllHashes.Last)
 		guarded := openGuard(t, takeoverStore{memstore.New(), format.GetManifestID(manifest).GetKey()})
 		if err := bucket.PublishManifest(t.Context(), guarded, manifest); !errors.Is(err, ownership.ErrWrongStore) {
 			t.Errorf("PublishManifest returned %v, expected ErrWrongStore", err)

@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -47,7 +48,7 @@ func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*for
 	}
 	_, unpublished, err := t.indexCheck.AdoptFlushes(ctx, manifests)
 	if len(unpublished) > 0 { // A running cluster may have published and merged them since.
-		manifests, err = bucket.LoadManifests(ctx, t.store, format.AllHashes)
+		manifests, err = bucket.LoadManifests(ctx, t.store, keyspace.AllHashes)
 		isPublished := func(changes bucket.UnpublishedChanges) bool { return changes.AreContainedIn(manifests) }
 		unpublished = slices.DeleteFunc(unpublished, isPublished)
 	}
@@ -110,7 +111,7 @@ func describeQuarantine(manifests []*format.Manifest) (warnings []string) {
 		if objects := format.GetQuarantinedObjects(manifest.Runs...); len(objects) > 0 {
 			warnings = append(warnings, fmt.Sprintf("Partition %v already had %d missing or damaged data objects, "+
 				"such as %s. Reads of their messages fail with data_loss.",
-				format.GetRange(manifest), len(objects), objects[0].Key))
+				keyspace.GetRange(manifest), len(objects), objects[0].Key))
 		}
 	}
 	return warnings

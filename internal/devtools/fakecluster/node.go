@@ -6,7 +6,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -95,7 +95,7 @@ func (n *node) execute(request *pb.Request) *pb.Response {
 		request.Read.GetSessionId() + request.Stat.GetSessionId()
 	hash := request.ListPartition.GetFirstHash() + request.FlushPartition.GetFirstHash()
 	if sessionID != "" {
-		hash = backend.HashSessionID(sessionID)
+		hash = uint64(keyspace.HashSessionID(sessionID))
 	}
 	c := n.cluster
 	c.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -135,7 +136,7 @@ func (s *state) listSessions(request *pb.ListPartitionRequest, route *pb.Route) 
 		if id <= request.AfterSessionId || !strings.HasPrefix(id, request.Prefix) {
 			continue
 		}
-		if hash := backend.HashSessionID(id); hash >= route.FirstHash && hash <= route.LastHash {
+		if keyspace.GetRange(route).ContainsSession(keyspace.HashSessionID(id)) {
 			ids = append(ids, id)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/compactiontest"
@@ -34,7 +35,7 @@ func TestAppendConflictsWithLaterRemovalInBucket(t *testing.T) {
 }
 
 func readStoredHead(c *treetest.Cluster) bucket.StoredHead {
-	heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, format.AllHashes, []string{"a"})
+	heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, keyspace.AllHashes, []string{"a"})
 	c.Check(err)
 	return heads["a"]
 }

@@ -7,10 +7,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -23,7 +23,7 @@ const extractionBatchSize = 8 << 20
 
 // StoredRange is a hash range with the newest of its logs on the disks of stopped nodes.
 type StoredRange struct {
-	format.HashRange
+	keyspace.Range
 	// ReplicaCount is the number of current voters whose logs were found with a known end.
 	ReplicaCount int
 	// CoversEveryQuorum is true if no write can have been acknowledged without one of them.
@@ -76,16 +76,16 @@ func FindStoredRanges(logs []*logstore.ReadOnlyStore, isPublished PublicationChe
 		}
 	}
 	// A checkpoint can precede a split, so each range ends before the next partition at the latest.
-	ranges := []StoredRange{{HashRange: format.AllHashes}}
+	ranges := []StoredRange{{Range: keyspace.AllHashes}}
 	for _, firstHash := range slices.Sorted(maps.Keys(newest)) {
 		ranges = slices.DeleteFunc(ranges, func(earlier StoredRange) bool { return earlier.First >= firstHash })
 		if len(ranges) > 0 {
 			ranges[len(ranges)-1].Last = firstHash - 1
 		}
 		ranges = append(ranges, newest[firstHash])
-		if lastHash := newest[firstHash].Last; lastHash < format.AllHashes.Last {
-			remainder := format.HashRange{First: lastHash + 1, Last: format.AllHashes.Last}
-			ranges = append(ranges, StoredRange{HashRange: remainder})
+		if lastHash := newest[firstHash].Last; lastHash < keyspace.AllHashes.Last {
+			remainder := keyspace.Range{First: lastHash + 1, Last: keyspace.AllHashes.Last}
+			ranges = append(ranges, StoredRange{Range: remainder})
 		}
 	}
 	return ranges, nil
@@ -219,7 +219,7 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 	reader := logentry.NewRecordReader(entry.GetData())
 	var next logentry.Record
 	for reader.ReadRecord(&next) {
-		if next.Head.Version == 0 || !r.ContainsHash(xxhash.Sum64(next.SessionID)) {
+		if next.Head.Version == 0 || !r.ContainsSession(keyspace.HashSessionIDBytes(next.SessionID)) {
 			continue
 		}
 		session := sessions[string(next.SessionID)]

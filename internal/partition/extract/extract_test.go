@@ -11,6 +11,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/payload"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
@@ -53,7 +54,7 @@ func (r testReplica) openLogAfterSnapshot(
 	options := logstore.Options{FS: device, Runtime: sched.NewSystemRuntime(), SegmentSize: 128 << 10}
 	log := requireValue(logstore.Open(options))
 	log.SetMetadata("identity", requireValue(proto.Marshal(&rpb.Identity{NodeId: r.id, ClusterId: 1})))
-	manifest, checkpointIndex := format.NewManifest(1, 0, format.AllHashes.Last), max(1, snapshotIndex)
+	manifest, checkpointIndex := format.NewManifest(1, 0, keyspace.AllHashes.Last), max(1, snapshotIndex)
 	manifest.LogIndex = snapshotIndex
 	state := format.EncodeManifest(manifest)
 	group := log.CreateGroup(0, logstore.GroupState{

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -37,7 +38,7 @@ type storedReplica struct {
 // inspectStoredReplica returns nil for the controller's group and for a replica without state.
 func inspectStoredReplica(log *logstore.Group, isPublished PublicationCheck) (*storedReplica, error) {
 	snapshot, err := log.Snapshot()
-	if log.ID() == format.AllHashes.Last || len(snapshot.GetData()) == 0 {
+	if log.ID() == keyspace.AllHashes.Last || len(snapshot.GetData()) == 0 {
 		return nil, err
 	}
 	var checkpoint rpb.Checkpoint
@@ -100,7 +101,7 @@ func combineReplicas(replicas replicaSet) (StoredRange, error) {
 }
 
 func (s replicaSet) describeRange() (StoredRange, error) {
-	stored := StoredRange{HashRange: format.HashRange{First: s[0].log.ID(), Last: s[0].lastHash}, replicas: s}
+	stored := StoredRange{Range: keyspace.Range{First: s[0].log.ID(), Last: s[0].lastHash}, replicas: s}
 	current := slices.MaxFunc(s, func(a, b *storedReplica) int {
 		return cmp.Compare(a.membership.GetIndex(), b.membership.GetIndex())
 	}).membership

@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -31,9 +30,9 @@ func (r *StoredRange) ReadSnapshotObjects(ctx context.Context, runtime sched.Run
 	if err != nil {
 		return err
 	}
-	completed.HashRange = r.HashRange
+	completed.Range = r.Range
 	for _, pending := range pendingSessions {
-		if !r.ContainsHash(xxhash.Sum64String(pending.ID)) {
+		if !r.ContainsSession(keyspace.HashSessionID(pending.ID)) {
 			continue
 		}
 		session := newSnapshotSession(pending, completed.replicas)

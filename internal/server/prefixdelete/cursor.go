@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 const operationIDFormat = "d1-%016x-%016x"
@@ -52,7 +53,7 @@ func parseCursor(text, prefix string, clusterID uint64) (cursor, error) {
 	c := cursor{start: make(backend.VersionBounds, boundCount), afterID: string(afterID)}
 	_, _ = binary.Decode(start, binary.BigEndian, c.start)
 	_, _ = fmt.Sscanf(fields[0], operationIDFormat, &c.prefixHash, &c.nonce)
-	if c.formatText() != text || c.prefixHash != backend.HashSessionID(prefix) {
+	if c.formatText() != text || c.prefixHash != uint64(keyspace.HashSessionID(prefix)) {
 		return c, backend.NewInvalidArgumentError("cursor is %.100q; expected one that delete_prefix has returned "+
 			"for the prefix %q", text, prefix)
 	}

@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -54,7 +55,7 @@ func DeletePage(
 			err = o.checkVersionContinuity(ctx, request.Prefix)
 		}
 	} else {
-		o.prefixHash, o.nonce, o.clusterID = backend.HashSessionID(request.Prefix), rand.Uint64(), clusterID
+		o.prefixHash, o.nonce, o.clusterID = uint64(keyspace.HashSessionID(request.Prefix)), rand.Uint64(), clusterID
 		o.start, err = cluster.FetchVersionBounds(ctx, request.Prefix)
 	}
 	if err != nil {

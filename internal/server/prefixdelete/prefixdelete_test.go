@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -112,11 +113,11 @@ func TestEachPartitionHasItsOwnBound(t *testing.T) {
 	for index := range 100 {
 		c.sessions[fmt.Sprint("s", index)] = []uint64{5}
 	}
-	c.deleteAllPages(t, cursor{prefixHash: backend.HashSessionID("s"), start: bounds}.formatText())
+	c.deleteAllPages(t, cursor{prefixHash: uint64(keyspace.HashSessionID("s")), start: bounds}.formatText())
 	for index := range 100 {
 		id := fmt.Sprint("s", index)
-		if isKept := c.sessions[id] != nil; isKept != (backend.HashSessionID(id) <= middleHash) {
-			t.Errorf("session %q with hash %x: isKept = %t", id, backend.HashSessionID(id), isKept)
+		if isKept := c.sessions[id] != nil; isKept != (uint64(keyspace.HashSessionID(id)) <= middleHash) {
+			t.Errorf("session %q with hash %x: isKept = %t", id, uint64(keyspace.HashSessionID(id)), isKept)
 		}
 	}
 }

@@ -7,8 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -35,10 +34,10 @@ func (x Index) visitSessions(flushed *tree.Tree, sessionID string, visit func(*T
 	l := lookupPool.Get().(*lookup)
 	defer lookupPool.Put(l)
 	l.key = append(l.key[:0], sessionID...)
-	hash := xxhash.Sum64(l.key)
+	hash := keyspace.HashSessionIDBytes(l.key)
 	for _, table := range slices.Backward(x) {
 		l.cursor.Reset(table.GetReader(flushed), table.footer.File, table.footer.Sessions)
-		isFound := l.cursor.Find(l.key, hash)
+		isFound := l.cursor.Find(l.key, uint64(hash))
 		if l.cursor.Err != nil {
 			return l.cursor.Err
 		}
@@ -74,7 +73,7 @@ func (x Index) HasRemoval(flushed *tree.Tree, sessionID string) (hasRemoval bool
 // FindDedup returns the result of an earlier write with key. commitIDTime is 0 for an ID without a creation
 // time. An ID that is newer than all of a table's costs no lookup in that table.
 func (x Index) FindDedup(
-	flushed *tree.Tree, sessionHash uint64, key [16]byte, commitIDTime int64,
+	flushed *tree.Tree, sessionHash keyspace.SessionHash, key [16]byte, commitIDTime int64,
 ) (format.DedupRecord, bool, error) {
 	for _, table := range slices.Backward(x) {
 		if commitIDTime > table.footer.MaxCommitIdTime || commitIDTime == 0 && !table.footer.HasOpaqueCommitIds {
@@ -89,7 +88,7 @@ func (x Index) FindDedup(
 }
 
 func (t *Table) findDedup(
-	flushed *tree.Tree, sessionHash uint64, key [16]byte, isOpaque bool,
+	flushed *tree.Tree, sessionHash keyspace.SessionHash, key [16]byte, isOpaque bool,
 ) (format.DedupRecord, bool, error) {
 	l := lookupPool.Get().(*lookup)
 	defer lookupPool.Put(l)
@@ -108,13 +107,15 @@ func (t *Table) findDedup(
 }
 
 // mayHaveSession returns false after an error, which is then in cursor.Err.
-func (t *Table) mayHaveSession(cursor *format.Cursor, reader format.ContentReader, sessionHash uint64) bool {
+func (t *Table) mayHaveSession(
+	cursor *format.Cursor, reader format.ContentReader, sessionHash keyspace.SessionHash,
+) bool {
 	cursor.Reset(reader, t.footer.File, t.footer.Sessions)
-	if mayExist := cursor.TestFilter(sessionHash); mayExist || cursor.Err != nil {
+	if mayExist := cursor.TestFilter(uint64(sessionHash)); mayExist || cursor.Err != nil {
 		return mayExist
 	}
 	cursor.Reset(reader, t.footer.File, t.footer.MissingSessions)
-	return cursor.TestFilter(sessionHash)
+	return cursor.TestFilter(uint64(sessionHash))
 }
 
 // commitRange is the messages [low, high) of the session at position in table.

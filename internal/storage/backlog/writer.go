@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -105,7 +104,7 @@ func (w *Writer) AddSession(sessionID string, session Session) {
 		stored.lowIndex = w.firstCommit.FirstIndex
 	}
 	w.key, w.value = append(w.key[:0], sessionID...), appendSession(w.value, stored)
-	w.sessions.AddEntry(w.key, w.value, xxhash.Sum64(w.key))
+	w.sessions.AddEntry(w.key, w.value, uint64(keyspace.HashSessionIDBytes(w.key)))
 	w.sessionCount, w.commitCount = w.sessionCount+1, 0
 	w.pacer.CountBytes(entryCost)
 }
@@ -118,7 +117,7 @@ func (w *Writer) AddDedupRecord(record format.DedupRecord) {
 
 // AddMissingSession adds the session of a delete that has the caller's own commit ID and found nothing. The
 // hashes must ascend.
-func (w *Writer) AddMissingSession(hash uint64) {
+func (w *Writer) AddMissingSession(hash keyspace.SessionHash) {
 	w.key = format.AppendSessionKey(w.key[:0], hash)
 	w.addHashedEntry(w.missingSessions, w.key, nil)
 }

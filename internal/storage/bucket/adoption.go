@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -25,7 +26,7 @@ func (c *IndexCheck) AdoptFlushes(
 	}
 	adopted, unpublished = slices.Clone(manifests), make([]UnpublishedChanges, len(manifests))
 	err = sched.RunConcurrently(c.runtime, referenceTaskCount, len(manifests), func(index int) (err error) {
-		if c.lostRanges[format.GetRange(manifests[index])] != nil {
+		if c.lostRanges[keyspace.GetRange(manifests[index])] != nil {
 			adopted[index], err = c.rebuildManifest(ctx, manifests[index], storedIDs)
 		} else {
 			adopted[index], unpublished[index], err = c.advanceManifest(ctx, manifests[index], storedIDs)
@@ -35,9 +36,9 @@ func (c *IndexCheck) AdoptFlushes(
 	if err != nil {
 		return nil, nil, err
 	}
-	c.rebuiltRanges = map[format.HashRange]error{}
+	c.rebuiltRanges = map[keyspace.Range]error{}
 	for index, manifest := range manifests {
-		if hashRange := format.GetRange(manifest); c.lostRanges[hashRange] != nil && adopted[index] != manifest {
+		if hashRange := keyspace.GetRange(manifest); c.lostRanges[hashRange] != nil && adopted[index] != manifest {
 			c.rebuiltRanges[hashRange] = c.lostRanges[hashRange]
 			delete(c.lostRanges, hashRange)
 		}
@@ -54,7 +55,7 @@ func (c *IndexCheck) advanceManifest(
 	if err != nil || unpublished.isEmpty() {
 		return adopted, unpublished, err
 	}
-	hashRange := format.GetRange(manifest)
+	hashRange := keyspace.GetRange(manifest)
 	copied, err := c.readUsableCopy(ctx, hashRange, selectOverlappingIDs(storedIDs, hashRange))
 	if copied == nil || copied.Generation != manifest.Generation {
 		return adopted, unpublished, err
@@ -74,12 +75,12 @@ func (c *IndexCheck) advanceManifest(
 func (c *IndexCheck) rebuildManifest(
 	ctx context.Context, empty *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, error) {
-	ids := selectOverlappingIDs(storedIDs, format.GetRange(empty))
+	ids := selectOverlappingIDs(storedIDs, keyspace.GetRange(empty))
 	if rebuilt, err := c.rebuildFromCopy(ctx, empty, ids); err != nil || rebuilt != empty {
 		return rebuilt, err
 	}
 	for index, id := range ids {
-		if id.Range != format.GetRange(empty) || id.Generation != ids[0].Generation {
+		if id.Range != keyspace.GetRange(empty) || id.Generation != ids[0].Generation {
 			break
 		}
 		older, err := readManifest(ctx, c.store, id)
@@ -173,7 +174,7 @@ func (c *IndexCheck) areFilesIntact(ctx context.Context, manifest *format.Manife
 
 // areUnreferencedFilesIntact reports whether every index file that can be newer than manifest is readable.
 func (c *IndexCheck) areUnreferencedFilesIntact(ctx context.Context, manifest *format.Manifest) (bool, error) {
-	files, err := listUnreferencedFiles(ctx, c.store, manifest, format.GetRange(manifest))
+	files, err := listUnreferencedFiles(ctx, c.store, manifest, keyspace.GetRange(manifest))
 	for index := 0; index < len(files) && err == nil; index++ {
 		err = format.VerifyFile(newRemoteReader(ctx, c.runtime, c.store, files[index]), files[index])
 		if tree.IsDamage(err) || files[index].Size < format.HeaderSize {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -30,9 +31,9 @@ func TestUnpublishedHalfIsDerivedFromItsParent(t *testing.T) {
 		c.Split(1)
 		for _, publishedIndex := range []int{1, 0, 2} {
 			c.Check(c.Partitions[publishedIndex].Publish())
-			state, err := bucket.LoadRangeState(context.Background(), c.Store, format.AllHashes)
+			state, err := bucket.LoadRangeState(context.Background(), c.Store, keyspace.AllHashes)
 			isSameRange := func(m *format.Manifest, p *treetest.Partition) bool {
-				return format.GetRange(m) == format.GetRange(p.GetManifest())
+				return keyspace.GetRange(m) == keyspace.GetRange(p.GetManifest())
 			}
 			if err != nil || !slices.EqualFunc(state.Manifests, c.Partitions, isSameRange) ||
 				state.HasDerivedManifest != (publishedIndex != 2) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/compactiontest"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -30,7 +31,7 @@ func TestLoadManifestsFinishesWhileEveryPartitionCollectsItsManifest(t *testing.
 				c.Check(c.Store.Delete(ctx, []string{key}))
 			}
 		})
-		manifests, err := bucket.LoadManifests(ctx, c.Store, format.AllHashes)
+		manifests, err := bucket.LoadManifests(ctx, c.Store, keyspace.AllHashes)
 		isNewest := func(manifest *format.Manifest, partition *treetest.Partition) bool {
 			return format.GetManifestID(manifest) == format.GetManifestID(partition.GetManifest())
 		}

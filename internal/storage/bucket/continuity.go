@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -107,7 +108,7 @@ func HasEditObjects(
 		return true, nil
 	}
 	prefix := slices.Min(slices.Collect(maps.Keys(isMissing)))
-	id := format.ObjectID{Range: format.GetRange(edit), Generation: edit.Generation, Term: written.Term}
+	id := format.ObjectID{Range: keyspace.GetRange(edit), Generation: edit.Generation, Term: written.Term}
 	for _, id.Sequence = range written.Sequences {
 		for key := id.GetDataKey(); !strings.HasPrefix(key, prefix); {
 			prefix = prefix[:len(prefix)-1]

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // ExportCursor describes the sessions that an interrupted export has not reached. It names hash ranges
@@ -44,7 +44,7 @@ func (o Ownership) GetExportSource(backupID string) ExportSource {
 }
 
 type remainingRange struct {
-	format.HashRange
+	keyspace.Range
 	AfterID string `json:"after_id,omitempty"`
 }
 

@@ -7,10 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -43,9 +42,9 @@ func (o *ExportOptions) matchesSession(sessionID string) bool {
 }
 
 // getHashRange returns the range with which a partition must overlap to be read.
-func (o *ExportOptions) getHashRange() format.HashRange {
-	if hash := xxhash.Sum64String(o.Prefix); o.IsExactID {
-		return format.HashRange{First: hash, Last: hash}
+func (o *ExportOptions) getHashRange() keyspace.Range {
+	if hash := uint64(keyspace.HashSessionID(o.Prefix)); o.IsExactID {
+		return keyspace.Range{First: hash, Last: hash}
 	}
 	return o.Shard.getRange()
 }
@@ -80,7 +79,7 @@ func Export(
 	cursor := options.Cursor
 	if cursor == nil {
 		cursor = &ExportCursor{Prefix: options.Prefix, Shard: options.Shard}
-		cursor.Ranges = []remainingRange{{HashRange: format.AllHashes}}
+		cursor.Ranges = []remainingRange{{Range: keyspace.AllHashes}}
 	}
 	if cursor.Shard != options.Shard {
 		return fmt.Errorf("the shard is %v, but the interrupted export had %v", options.Shard, cursor.Shard)
@@ -120,13 +119,13 @@ func (e *exporter) skipSession(sessionID string, damage error) {
 	}
 }
 
-func (e *exporter) skipUnknownSessions(hashRange format.HashRange, damage error) {
+func (e *exporter) skipUnknownSessions(hashRange keyspace.Range, damage error) {
 	e.skipSession("", fmt.Errorf("partition %v: %w", hashRange, damage))
 }
 
 func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) error {
 	for index, next := range ranges {
-		if err := e.exportRange(ctx, next.HashRange, next.AfterID, 0); err != nil {
+		if err := e.exportRange(ctx, next.Range, next.AfterID, 0); err != nil {
 			e.remaining = append(e.remaining, ranges[index+1:]...)
 			return err
 		}
@@ -136,7 +135,7 @@ func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) er
 
 // exportRange exports the sessions after afterID. failureCount counts the attempts since the last progress.
 func (e *exporter) exportRange(
-	ctx context.Context, hashRange format.HashRange, afterID string, failureCount int,
+	ctx context.Context, hashRange keyspace.Range, afterID string, failureCount int,
 ) error {
 	if !e.options.getHashRange().OverlapsRange(hashRange) {
 		return nil
@@ -155,10 +154,10 @@ func (e *exporter) exportRange(
 func (e *exporter) exportManifests(
 	ctx context.Context, manifests []*format.Manifest, afterID string, failureCount int,
 ) error {
-	hashRange := format.HashRange{First: manifests[0].FirstHash, Last: manifests[len(manifests)-1].LastHash}
+	hashRange := keyspace.Range{First: manifests[0].FirstHash, Last: manifests[len(manifests)-1].LastHash}
 	shardRange := e.options.getHashRange()
 	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
-		return !shardRange.OverlapsRange(format.GetRange(manifest))
+		return !shardRange.OverlapsRange(keyspace.GetRange(manifest))
 	})
 	if failureCount == 0 {
 		for _, manifest := range manifests {
@@ -182,9 +181,9 @@ func (e *exporter) exportManifests(
 			previousFailureCount = 0
 		}
 		if errors.Is(err, errCollected) && previousFailureCount < maxLoadAttempts {
-			err = e.exportRange(ctx, format.GetRange(manifest), task.lastID, previousFailureCount+1)
+			err = e.exportRange(ctx, keyspace.GetRange(manifest), task.lastID, previousFailureCount+1)
 		} else if err != nil {
-			e.remaining = append(e.remaining, remainingRange{format.GetRange(manifest), task.lastID})
+			e.remaining = append(e.remaining, remainingRange{keyspace.GetRange(manifest), task.lastID})
 			e.hasPartialSession = task.isEmitting
 		}
 		if err != nil {
@@ -200,7 +199,7 @@ func (e *exporter) exportManifests(
 
 // exportIntactParts exports the parts of hashRange that have a readable manifest or a current copy.
 func (e *exporter) exportIntactParts(
-	ctx context.Context, hashRange format.HashRange, afterID string, damage error,
+	ctx context.Context, hashRange keyspace.Range, afterID string, damage error,
 ) error {
 	parts, err := divideRange(ctx, e.store, hashRange)
 	var copied *format.Manifest
@@ -225,7 +224,9 @@ func (e *exporter) exportIntactParts(
 	return e.exportRanges(ctx, ranges)
 }
 
-func (e *exporter) emitSession(spool *sessionSpool, sessionID string, hash uint64, head format.Head) error {
+func (e *exporter) emitSession(
+	spool *sessionSpool, sessionID string, hash keyspace.SessionHash, head format.Head,
+) error {
 	var lastVersion uint64
 	err := spool.visitExtents(func(extent spooledExtent) error {
 		commits, err := format.DecodeLiveCommits(nil, extent.data, extent.Extent, hash, head.FirstIndex)

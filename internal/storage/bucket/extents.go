@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -16,13 +17,13 @@ type SessionExtent struct {
 	format.Extent
 	SessionID   string
 	ObjectID    format.ObjectID
-	sessionHash uint64
+	sessionHash keyspace.SessionHash
 }
 
 // FindExtents returns the extents of run that lie in the selected data objects, sorted by session ID.
 func FindExtents(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	hashRange format.HashRange, run *formatpb.Run, isSelected func(format.Object) bool,
+	hashRange keyspace.Range, run *formatpb.Run, isSelected func(format.Object) bool,
 ) (extents []SessionExtent, err error) {
 	readers := []tree.RunReader{openRemoteRun(ctx, runtime, store, run)}
 	objects, err := tree.ReadObjectTables(readers)
@@ -42,7 +43,7 @@ func FindExtents(
 
 // VerifyData checks that data is the stored form of the extent.
 func (e SessionExtent) VerifyData(data []byte) error {
-	_, err := format.DecodeExtent(nil, data, e.Extent, e.sessionHash, e.FirstIndex)
+	_, err := format.DecodeExtent(nil, data, e.Extent, uint64(e.sessionHash), e.FirstIndex)
 	return err
 }
 
@@ -71,7 +72,7 @@ func FindSessionWithIndexes(
 	if err != nil {
 		return "", err
 	}
-	sessions := tree.NewSessionIterator(readers, format.GetRange(manifest), extents[0].SessionID)
+	sessions := tree.NewSessionIterator(readers, keyspace.GetRange(manifest), extents[0].SessionID)
 	for len(extents) > 0 && sessions.Next() {
 		for ; len(extents) > 0 && extents[0].SessionID <= sessions.ID; extents = extents[1:] {
 			extent, head := extents[0], sessions.Head

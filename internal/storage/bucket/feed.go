@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -53,8 +54,8 @@ func NewFeedCursor(prefix string, shard Shard) FeedCursor {
 	return FeedCursor{Prefix: prefix, Shard: shard, Positions: []*FeedPosition{position}}
 }
 
-func (p *FeedPosition) getRange() format.HashRange {
-	return format.HashRange{First: p.FirstHash, Last: p.LastHash}
+func (p *FeedPosition) getRange() keyspace.Range {
+	return keyspace.Range{First: p.FirstHash, Last: p.LastHash}
 }
 
 // Change is a commit or a delete. A commit replaces the messages from its first index on.
@@ -75,7 +76,7 @@ type ChangeSink interface {
 	AddSessions(sessionIDs []string) error
 	// ListSessions returns the added sessions of hashRange in (afterID, lastID]. An empty lastID is no bound. It may
 	// omit a session whose delete is durable.
-	ListSessions(hashRange format.HashRange, afterID, lastID string) ([]string, error)
+	ListSessions(hashRange keyspace.Range, afterID, lastID string) ([]string, error)
 	// WriteChange receives the changes of one session consecutively, by ascending version.
 	WriteChange(Change) error
 	// SaveCursor makes the written changes durable, and then the cursor. It precedes the first change of a cluster and
@@ -110,14 +111,14 @@ type scanAction func(*feedScan, context.Context) error
 // runScans applies action to every position of the cursor.
 func (f *Feed) runScans(ctx context.Context, action scanAction) error {
 	f.lock = sched.NewSemaphore(f.Runtime, 1)
-	manifests, err := loadManifestsOrCopies(ctx, f.Runtime, f.Store, format.AllHashes)
+	manifests, err := loadManifestsOrCopies(ctx, f.Runtime, f.Store, keyspace.AllHashes)
 	if err != nil {
 		return err
 	}
 	if err := f.checkOrigin(ctx); err != nil {
 		return err
 	}
-	scans, err := f.planScans(ctx, manifests, format.AllHashes)
+	scans, err := f.planScans(ctx, manifests, keyspace.AllHashes)
 	if err != nil {
 		return err
 	}
@@ -125,7 +126,7 @@ func (f *Feed) runScans(ctx context.Context, action scanAction) error {
 	err = sched.RunConcurrently(f.Runtime, manifestTaskCount, len(scans), func(index int) error {
 		err := f.finishScan(ctx, scans[index], action, 0)
 		if tree.IsDamage(err) {
-			damages[index] = fmt.Errorf("partition %v: %w", format.GetRange(scans[index].manifest), err)
+			damages[index] = fmt.Errorf("partition %v: %w", keyspace.GetRange(scans[index].manifest), err)
 			return nil
 		}
 		return err
@@ -159,7 +160,7 @@ func (f *Feed) runLocked(ctx context.Context, action func() error) error {
 
 // planScans divides the positions in hashRange at the bounds of manifests, and returns a scan for each part.
 func (f *Feed) planScans(
-	ctx context.Context, manifests []*format.Manifest, hashRange format.HashRange,
+	ctx context.Context, manifests []*format.Manifest, hashRange keyspace.Range,
 ) (scans []*feedScan, err error) {
 	err = f.runLocked(ctx, func() error {
 		for index := 0; index < len(f.Cursor.Positions); index++ {
@@ -199,7 +200,7 @@ func (f *Feed) checkHistory(position *FeedPosition, manifest *format.Manifest) e
 	}
 	if position.Generation != 0 && !f.AllowsResync {
 		return fmt.Errorf("%w: partition %v has generation %d, history %d and version %d, but the cursor has "+
-			"%d, %d and %d", ErrHistoryReplaced, format.GetRange(manifest), manifest.Generation,
+			"%d, %d and %d", ErrHistoryReplaced, keyspace.GetRange(manifest), manifest.Generation,
 			manifest.HistoryVersion, manifest.LastVersion, position.Generation, position.HistoryVersion,
 			receivedVersion)
 	}
@@ -221,7 +222,7 @@ func (f *Feed) finishScan(ctx context.Context, scan *feedScan, action scanAction
 	if !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	manifests, loadError := LoadManifests(ctx, f.Store, format.GetRange(scan.manifest))
+	manifests, loadError := LoadManifests(ctx, f.Store, keyspace.GetRange(scan.manifest))
 	hasReplacedRuns := func(newest *format.Manifest) bool { return !format.ContainsRuns(newest, scan.manifest) }
 	if !slices.ContainsFunc(manifests, hasReplacedRuns) {
 		return cmp.Or(loadError, err)

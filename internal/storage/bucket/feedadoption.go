@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -16,13 +17,13 @@ func (f *Feed) AdoptFlushes(ctx context.Context, unpublished []UnpublishedChange
 	if len(unpublished) == 0 {
 		return nil, nil
 	}
-	manifests, err := loadManifestsOrCopies(ctx, f.Runtime, f.Store, format.AllHashes)
+	manifests, err := loadManifestsOrCopies(ctx, f.Runtime, f.Store, keyspace.AllHashes)
 	if err != nil {
 		return nil, err
 	}
 	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
 		return !slices.ContainsFunc(unpublished, func(changes UnpublishedChanges) bool {
-			return changes.Range.OverlapsRange(format.GetRange(manifest))
+			return changes.Range.OverlapsRange(keyspace.GetRange(manifest))
 		})
 	})
 	adopted, _, err := NewIndexCheck(f.Runtime, f.Store).AdoptFlushes(ctx, manifests)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -40,7 +41,7 @@ type feedGroup struct {
 
 type changedSession struct {
 	id   string
-	hash uint64
+	hash keyspace.SessionHash
 	head format.Head
 	// extents covers the commits after the position. Those from newExtentIndex on have no other commits.
 	extents        []spooledExtent
@@ -221,7 +222,7 @@ func (s *feedScan) dropReceivedExtents(ctx context.Context, sessions []*changedS
 			index := max(session.newExtentIndex-distance, session.newExtentIndex/2)
 			extent := session.extents[index]
 			s.loader.AddExtent(extent.key, extent.Extent, func(data []byte, damage error) error {
-				commits, err := format.DecodeExtent(nil, data, extent.Extent, session.hash, extent.FirstIndex)
+				commits, err := format.DecodeExtent(nil, data, extent.Extent, uint64(session.hash), extent.FirstIndex)
 				if err == nil && commits[0].Version > s.position.Version {
 					session.newExtentIndex = index
 					return nil

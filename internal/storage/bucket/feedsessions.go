@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -25,7 +26,7 @@ func (s *feedScan) addChangedSessions(ctx context.Context) error {
 	readVersion := max(version, s.position.ScanVersion)
 	if !format.HasAllChangesAfter(s.manifest, readVersion) {
 		return fmt.Errorf("%w, which has version %d of partition %v",
-			ErrErasedChanges, readVersion, format.GetRange(s.manifest))
+			ErrErasedChanges, readVersion, keyspace.GetRange(s.manifest))
 	}
 	if version == s.manifest.LastVersion {
 		return nil

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -22,7 +21,7 @@ type StoredHead struct {
 
 // ReadHeads returns the head of each of sessionIDs, which is sorted, and lies in hashRange.
 func ReadHeads(
-	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange format.HashRange, sessionIDs []string,
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange keyspace.Range, sessionIDs []string,
 ) (map[string]StoredHead, error) {
 	manifests, err := loadManifestsOrCopies(ctx, runtime, store, hashRange)
 	if err != nil {
@@ -53,7 +52,7 @@ func addManifestHeads(
 ) (*formatpb.IndexFile, error) {
 	var ownIDs []string
 	for _, id := range sessionIDs {
-		if format.GetRange(manifest).ContainsHash(xxhash.Sum64String(id)) {
+		if keyspace.GetRange(manifest).ContainsSession(keyspace.HashSessionID(id)) {
 			ownIDs, heads[id] = append(ownIDs, id), StoredHead{Manifest: manifest}
 		}
 	}

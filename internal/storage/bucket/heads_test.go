@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/compactiontest"
@@ -33,7 +34,8 @@ func TestReadHeadsContinuesAfterCompaction(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		flushSessions(c)
 		store := &compactingStore{Store: c.Store, cluster: c}
-		heads, err := bucket.ReadHeads(context.Background(), c.Runtime, store, format.AllHashes, []string{"0/0", "1/1"})
+		heads, err := bucket.ReadHeads(context.Background(), c.Runtime, store, keyspace.AllHashes,
+			[]string{"0/0", "1/1"})
 		if err != nil || heads["0/0"].NextIndex != 2 || heads["1/1"].Version != 0 {
 			t.Errorf("ReadHeads = %+v, %v; expected only the head of 0/0", heads, err)
 		}

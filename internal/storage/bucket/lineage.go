@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -20,7 +21,7 @@ type StoredManifest struct {
 
 // ListRangeKeys visits the keys under prefix of the partitions whose first hash is in hashRange.
 func ListRangeKeys(
-	ctx context.Context, store objstore.Store, prefix string, hashRange format.HashRange, visit func(key string) error,
+	ctx context.Context, store objstore.Store, prefix string, hashRange keyspace.Range, visit func(key string) error,
 ) error {
 	visitObject := func(object objstore.ObjectInfo) (string, error) { return "", visit(object.Key) }
 	return listRangeObjects(ctx, store, prefix, hashRange, visitObject)
@@ -28,7 +29,7 @@ func ListRangeKeys(
 
 // listRangeObjects is ListRangeKeys. If visit returns a key, the listing may omit the keys up to that one.
 func listRangeObjects(
-	ctx context.Context, store objstore.Store, prefix string, hashRange format.HashRange,
+	ctx context.Context, store objstore.Store, prefix string, hashRange keyspace.Range,
 	visit func(objstore.ObjectInfo) (skipThrough string, err error),
 ) error {
 	// In a key, "-" follows the first hash, and sorts before ".".
@@ -56,7 +57,7 @@ func listRangeObjects(
 // LoadManifestsSince returns the newest manifest of each range within that of base, except those that precede base.
 func LoadManifestsSince(ctx context.Context, store objstore.Store, base *format.Manifest) ([]StoredManifest, error) {
 	var stored []StoredManifest
-	err := ListRangeKeys(ctx, store, format.ManifestPrefix, format.GetRange(base), func(key string) error {
+	err := ListRangeKeys(ctx, store, format.ManifestPrefix, keyspace.GetRange(base), func(key string) error {
 		id, ok := format.ParseManifestKey(key)
 		if !ok || precedesManifest(id, base) {
 			return nil
@@ -70,7 +71,7 @@ func LoadManifestsSince(ctx context.Context, store objstore.Store, base *format.
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list the manifests of range %v: %w", format.GetRange(base), err)
+		return nil, fmt.Errorf("list the manifests of range %v: %w", keyspace.GetRange(base), err)
 	}
 	for index := range stored {
 		stored[index].Content, err = readManifest(ctx, store, stored[index].ID)
@@ -118,7 +119,7 @@ func (l Lineage) IsStored(stored []StoredManifest) bool {
 }
 
 func (l Lineage) isRelevant(id format.ManifestID) bool {
-	return !precedesManifest(id, l[0]) && id.Range.OverlapsRange(format.GetRange(l[len(l)-1]))
+	return !precedesManifest(id, l[0]) && id.Range.OverlapsRange(keyspace.GetRange(l[len(l)-1]))
 }
 
 func (l Lineage) containsManifest(candidate StoredManifest) bool {

@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func TestLineageFindsForeignManifests(t *testing.T) {
 	newManifest := func(logIndex, term uint64) *format.Manifest {
-		manifest := format.NewManifest(1, 0, format.AllHashes.Last)
+		manifest := format.NewManifest(1, 0, keyspace.AllHashes.Last)
 		manifest.LogIndex, manifest.Runs = logIndex, []*formatpb.Run{{File: &formatpb.IndexFile{Term: term}}}
 		return manifest
 	}

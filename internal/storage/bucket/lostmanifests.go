@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -12,16 +13,16 @@ import (
 // corrupt or missing. lostRanges has the causes.
 func LoadReadableManifests(
 	ctx context.Context, store objstore.Store,
-) (manifests []*format.Manifest, lostRanges map[format.HashRange]error, err error) {
-	manifests, err = LoadManifests(ctx, store, format.AllHashes)
+) (manifests []*format.Manifest, lostRanges map[keyspace.Range]error, err error) {
+	manifests, err = LoadManifests(ctx, store, keyspace.AllHashes)
 	if !tree.IsDamage(err) {
 		return manifests, nil, err
 	}
-	parts, err := divideRange(ctx, store, format.AllHashes)
+	parts, err := divideRange(ctx, store, keyspace.AllHashes)
 	if err != nil {
 		return nil, nil, err
 	}
-	lostRanges = map[format.HashRange]error{}
+	lostRanges = map[keyspace.Range]error{}
 	var highestVersion uint64
 	for _, part := range parts {
 		loaded, err := LoadManifests(ctx, store, part)
@@ -41,7 +42,7 @@ func LoadReadableManifests(
 		manifests = append(manifests, loaded...)
 	}
 	for _, manifest := range manifests {
-		if lostRanges[format.GetRange(manifest)] != nil {
+		if lostRanges[keyspace.GetRange(manifest)] != nil {
 			// The counter is unknown, but all partitions have made the jumps of the same restores.
 			manifest.LastVersion = highestVersion
 		}

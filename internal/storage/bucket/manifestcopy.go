@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -51,7 +52,7 @@ func readManifestCopy(ctx context.Context, store objstore.Store, key string) (co
 
 // visitManifestCopies passes the intact copies whose first hash is in hashRange to visit.
 func visitManifestCopies(
-	ctx context.Context, store objstore.Store, hashRange format.HashRange, visit func(string, *format.Manifest),
+	ctx context.Context, store objstore.Store, hashRange keyspace.Range, visit func(string, *format.Manifest),
 ) error {
 	return ListRangeKeys(ctx, store, ManifestCopyPrefix, hashRange, func(key string) error {
 		copied, err := readManifestCopy(ctx, store, key)
@@ -79,7 +80,7 @@ func addCopiedVersions(
 // includes a range that has an older manifest and a current copy of the missing one.
 func FindLostRanges(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-) (map[format.HashRange]error, error) {
+) (map[keyspace.Range]error, error) {
 	manifests, unreadable, err := LoadReadableManifests(ctx, store)
 	if err != nil {
 		return nil, err
@@ -92,10 +93,10 @@ func FindLostRanges(
 		}
 		return err
 	})
-	lostRanges := map[format.HashRange]error{}
+	lostRanges := map[keyspace.Range]error{}
 	for index, damage := range damages {
 		if damage != nil {
-			lostRanges[format.GetRange(manifests[index])] = damage
+			lostRanges[keyspace.GetRange(manifests[index])] = damage
 		}
 	}
 	maps.Copy(lostRanges, unreadable)
@@ -128,7 +129,7 @@ func checkCopiedSuccessor(
 // LoadCurrentCopy takes a range whose newest manifest is unreadable. It returns nil unless the range has a copy, and
 // the bucket shows no later change.
 func LoadCurrentCopy(
-	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange format.HashRange,
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange keyspace.Range,
 ) (*format.Manifest, error) {
 	copied, err := readManifestCopy(ctx, store, getManifestCopyKey(hashRange.First))
 	if copied == nil {
@@ -148,7 +149,7 @@ func LoadCurrentCopy(
 
 // loadManifestsOrCopies returns the manifests that overlap hashRange, with a current copy for each unreadable one.
 func loadManifestsOrCopies(
-	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange format.HashRange,
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange keyspace.Range,
 ) ([]*format.Manifest, error) {
 	state, err := LoadOverlappingState(ctx, store, hashRange)
 	if !tree.IsDamage(err) {
@@ -156,11 +157,11 @@ func loadManifestsOrCopies(
 	}
 	manifests, lostRanges, err := LoadReadableManifests(ctx, store)
 	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
-		return !hashRange.OverlapsRange(format.GetRange(manifest))
+		return !hashRange.OverlapsRange(keyspace.GetRange(manifest))
 	})
 	for index, manifest := range manifests {
-		if damage := lostRanges[format.GetRange(manifest)]; damage != nil {
-			manifests[index], err = LoadCurrentCopy(ctx, runtime, store, format.GetRange(manifest))
+		if damage := lostRanges[keyspace.GetRange(manifest)]; damage != nil {
+			manifests[index], err = LoadCurrentCopy(ctx, runtime, store, keyspace.GetRange(manifest))
 			if manifests[index] == nil {
 				return nil, cmp.Or(err, damage)
 			}
@@ -170,7 +171,7 @@ func loadManifestsOrCopies(
 }
 
 // selectOverlappingIDs returns the newest first.
-func selectOverlappingIDs(storedIDs []format.ManifestID, hashRange format.HashRange) []format.ManifestID {
+func selectOverlappingIDs(storedIDs []format.ManifestID, hashRange keyspace.Range) []format.ManifestID {
 	ids := slices.DeleteFunc(slices.Clone(storedIDs), func(id format.ManifestID) bool {
 		return !id.Range.OverlapsRange(hashRange)
 	})
@@ -180,10 +181,10 @@ func selectOverlappingIDs(storedIDs []format.ManifestID, hashRange format.HashRa
 
 // readUsableCopy returns nil unless hashRange has a copy that is as new as ids, and whose index files are intact.
 func (c *IndexCheck) readUsableCopy(
-	ctx context.Context, hashRange format.HashRange, ids []format.ManifestID,
+	ctx context.Context, hashRange keyspace.Range, ids []format.ManifestID,
 ) (*format.Manifest, error) {
 	copied, err := readManifestCopy(ctx, c.store, getManifestCopyKey(hashRange.First))
-	if copied == nil || format.GetRange(copied) != hashRange ||
+	if copied == nil || keyspace.GetRange(copied) != hashRange ||
 		len(ids) > 0 && format.GetManifestID(copied).Compare(ids[0]) < 0 {
 		return nil, err
 	}
@@ -197,7 +198,7 @@ func (c *IndexCheck) readUsableCopy(
 func (c *IndexCheck) rebuildFromCopy(
 	ctx context.Context, empty *format.Manifest, ids []format.ManifestID,
 ) (*format.Manifest, error) {
-	copied, err := c.readUsableCopy(ctx, format.GetRange(empty), ids)
+	copied, err := c.readUsableCopy(ctx, keyspace.GetRange(empty), ids)
 	if copied == nil {
 		return empty, err
 	}

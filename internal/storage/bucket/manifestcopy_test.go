@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -67,7 +68,7 @@ func TestReadersUseCopiesOfAdjacentLostManifests(t *testing.T) {
 				manifest := c.Partitions[index].GetManifest()
 				c.Check(bucket.RefreshManifestCopy(context.Background(), c.Store, manifest))
 				for _, id := range ids {
-					if id.Range.OverlapsRange(format.GetRange(manifest)) {
+					if id.Range.OverlapsRange(keyspace.GetRange(manifest)) {
 						c.Check(c.Store.Delete(context.Background(), []string{id.GetKey()}))
 					}
 				}
@@ -79,7 +80,7 @@ func TestReadersUseCopiesOfAdjacentLostManifests(t *testing.T) {
 			if sessionCount := len(c.Export("")); sessionCount != 40 {
 				t.Errorf("%v: the export has %d sessions, expected 40", lostIndexes, sessionCount)
 			}
-			heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, format.AllHashes,
+			heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, keyspace.AllHashes,
 				slices.Sorted(maps.Keys(c.Export(""))))
 			maps.DeleteFunc(heads, func(_ string, head bucket.StoredHead) bool { return head.NextIndex != 1 })
 			if err != nil || len(heads) != 40 {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -34,7 +35,7 @@ func ListManifests(ctx context.Context, store objstore.Store, prefix string) (id
 
 // LoadManifests returns the newest state of hashRange, as manifests with disjoint ranges in order. A
 // half that has not published since its split is represented by the split of its parent's manifest.
-func LoadManifests(ctx context.Context, store objstore.Store, hashRange format.HashRange) ([]*format.Manifest, error) {
+func LoadManifests(ctx context.Context, store objstore.Store, hashRange keyspace.Range) ([]*format.Manifest, error) {
 	state, err := LoadRangeState(ctx, store, hashRange)
 	return state.Manifests, err
 }
@@ -47,18 +48,18 @@ type RangeState struct {
 }
 
 // LoadRangeState is LoadManifests with the origin of the manifests.
-func LoadRangeState(ctx context.Context, store objstore.Store, hashRange format.HashRange) (RangeState, error) {
+func LoadRangeState(ctx context.Context, store objstore.Store, hashRange keyspace.Range) (RangeState, error) {
 	return loadState(ctx, store, hashRange, hashRange)
 }
 
 // LoadOverlappingState is LoadRangeState, but does not split the manifests that extend beyond hashRange.
-func LoadOverlappingState(ctx context.Context, store objstore.Store, hashRange format.HashRange) (RangeState, error) {
-	return loadState(ctx, store, hashRange, format.AllHashes)
+func LoadOverlappingState(ctx context.Context, store objstore.Store, hashRange keyspace.Range) (RangeState, error) {
+	return loadState(ctx, store, hashRange, keyspace.AllHashes)
 }
 
 // loadState returns manifests that cover hashRange and lie within bounds.
 func loadState(
-	ctx context.Context, store objstore.Store, hashRange, bounds format.HashRange,
+	ctx context.Context, store objstore.Store, hashRange, bounds keyspace.Range,
 ) (state RangeState, err error) {
 	for range maxLoadAttempts {
 		state, err = loadRangeStateOnce(ctx, store, hashRange, bounds)
@@ -70,7 +71,7 @@ func loadState(
 }
 
 func loadRangeStateOnce(
-	ctx context.Context, store objstore.Store, hashRange, bounds format.HashRange,
+	ctx context.Context, store objstore.Store, hashRange, bounds keyspace.Range,
 ) (state RangeState, err error) {
 	listing, err := listCurrentManifests(ctx, store)
 	if err != nil {
@@ -81,8 +82,10 @@ func loadRangeStateOnce(
 		if err != nil {
 			return RangeState{}, err
 		}
-		overlapsManifest := func(id format.ManifestID) bool { return id.Range.OverlapsRange(format.GetRange(manifest)) }
-		for !bounds.ContainsRange(format.GetRange(manifest)) || slices.ContainsFunc(newerIDs, overlapsManifest) {
+		overlapsManifest := func(id format.ManifestID) bool {
+			return id.Range.OverlapsRange(keyspace.GetRange(manifest))
+		}
+		for !bounds.ContainsRange(keyspace.GetRange(manifest)) || slices.ContainsFunc(newerIDs, overlapsManifest) {
 			left, right := format.SplitManifest(manifest, manifest.LogIndex)
 			manifest, state.HasDerivedManifest = left, true
 			if hash > left.LastHash {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -20,7 +21,7 @@ func PublishPendingManifest(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest,
 ) error {
 	storedIDs, err := ListManifests(ctx, store, "")
-	ids := selectOverlappingIDs(storedIDs, format.GetRange(manifest))
+	ids := selectOverlappingIDs(storedIDs, keyspace.GetRange(manifest))
 	if err != nil || len(ids) > 0 && ids[0].Compare(format.GetManifestID(manifest)) >= 0 {
 		return err
 	}
@@ -42,7 +43,7 @@ func PublishPendingManifest(
 func ContainsFlushedWrites(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest,
 ) (bool, error) {
-	manifests, err := loadManifestsOrCopies(ctx, runtime, store, format.GetRange(manifest))
+	manifests, err := loadManifestsOrCopies(ctx, runtime, store, keyspace.GetRange(manifest))
 	if err != nil {
 		return false, err
 	}

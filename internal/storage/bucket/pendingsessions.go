@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -19,7 +20,7 @@ type PendingSession struct {
 	// KeptEndIndex is the index from which the flushes replace the messages of PreviousHead.
 	KeptEndIndex uint64
 
-	hash    uint64
+	hash    keyspace.SessionHash
 	extents []spooledExtent
 }
 
@@ -28,7 +29,7 @@ type PendingSession struct {
 func ListPendingSessions(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest,
 ) (sessions []*PendingSession, isReadable bool, err error) {
-	published, err := loadManifestsOrCopies(ctx, runtime, store, format.GetRange(manifest))
+	published, err := loadManifestsOrCopies(ctx, runtime, store, keyspace.GetRange(manifest))
 	if err != nil || len(published) == 0 {
 		return nil, false, err
 	}
@@ -63,7 +64,7 @@ func readPendingSessions(
 		return nil, err
 	}
 	var sessionIDs []string
-	iterator := tree.NewSessionIterator(runs, format.GetRange(manifest), "")
+	iterator := tree.NewSessionIterator(runs, keyspace.GetRange(manifest), "")
 	for iterator.Next() {
 		if err := objects.loadObjects(ctx, iterator.Extents); err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -134,7 +135,7 @@ func checkReferences(
 // quarantined objects, which the manifest names itself.
 func RemoveSharedObjects(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	manifest *format.Manifest, writer format.HashRange, objects *tree.ObjectSet,
+	manifest *format.Manifest, writer keyspace.Range, objects *tree.ObjectSet,
 ) (err error) {
 	for _, run := range manifest.Runs {
 		if err == nil && format.ContainsWriter(run.EncryptedRanges, writer) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -23,9 +24,9 @@ type IndexCheck struct {
 	store   objstore.Store
 	// damage has each checked file, with nil if it is intact.
 	damage     map[format.ObjectID]error
-	lostRanges map[format.HashRange]error
+	lostRanges map[keyspace.Range]error
 	// rebuiltRanges has the causes that AdoptFlushes has removed from lostRanges.
-	rebuiltRanges map[format.HashRange]error
+	rebuiltRanges map[keyspace.Range]error
 }
 
 // NewIndexCheck returns a check that has read nothing.
@@ -39,7 +40,7 @@ func (c *IndexCheck) LoadManifests(ctx context.Context) (manifests []*format.Man
 	if c.AllowsLostManifests {
 		manifests, c.lostRanges, err = LoadReadableManifests(ctx, c.store)
 	} else {
-		manifests, err = LoadManifests(ctx, c.store, format.AllHashes)
+		manifests, err = LoadManifests(ctx, c.store, keyspace.AllHashes)
 	}
 	if err != nil {
 		return nil, err
@@ -124,24 +125,24 @@ func (c *IndexCheck) ListDamage(manifests ...*format.Manifest) (damage []error) 
 
 // IsRebuilt reports whether AdoptFlushes has replaced the lost manifest of manifest's range without a loss.
 func (c *IndexCheck) IsRebuilt(manifest *format.Manifest) bool {
-	return c.rebuiltRanges[format.GetRange(manifest)] != nil
+	return c.rebuiltRanges[keyspace.GetRange(manifest)] != nil
 }
 
 // RepairManifest removes the damaged index files from manifest, which BuildRestoredManifests has returned.
 // It returns a description of the loss for the operator, or "" if there is no damage.
 func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manifest) (string, error) {
-	if cause := c.lostRanges[format.GetRange(manifest)]; cause != nil {
-		key := retainedRange{format.GetRange(manifest), manifest.Generation}.getMarkerKey()
+	if cause := c.lostRanges[keyspace.GetRange(manifest)]; cause != nil {
+		key := retainedRange{keyspace.GetRange(manifest), manifest.Generation}.getMarkerKey()
 		if err := c.store.Put(ctx, key, nil); err != nil {
 			return "", fmt.Errorf("store %s: %w", key, err)
 		}
 		return fmt.Sprintf("Partition %v had no readable manifest (%v). All of its sessions are gone. Its objects "+
 			"and those of its ancestors stay in the bucket, without erasure, until you delete %s.",
-			format.GetRange(manifest), cause, key), nil
+			keyspace.GetRange(manifest), cause, key), nil
 	}
-	if cause := c.rebuiltRanges[format.GetRange(manifest)]; cause != nil {
+	if cause := c.rebuiltRanges[keyspace.GetRange(manifest)]; cause != nil {
 		return fmt.Sprintf("Partition %v had no readable manifest (%v). It continues from its copy or an older "+
-			"manifest, and all later index files.", format.GetRange(manifest), cause), nil
+			"manifest, and all later index files.", keyspace.GetRange(manifest), cause), nil
 	}
 	damage := c.ListDamage(manifest)
 	if len(damage) == 0 {
@@ -156,7 +157,7 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 			Now: c.runtime.Now().UnixMicro(),
 		})
 		if err != nil {
-			return "", fmt.Errorf("repair the index of partition %v: %w", format.GetRange(manifest), err)
+			return "", fmt.Errorf("repair the index of partition %v: %w", keyspace.GetRange(manifest), err)
 		}
 	}
 	manifest.Runs = result.Runs
@@ -165,7 +166,7 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 	}
 	c.dropDamagedSections(manifest)
 	return fmt.Sprintf("Partition %v had %d missing or damaged index files (%v). %s",
-		format.GetRange(manifest), len(damage), damage[0], describeLoss(result)), nil
+		keyspace.GetRange(manifest), len(damage), damage[0], describeLoss(result)), nil
 }
 
 // dropDamagedSections raises the watermark as an expiry does, so that a retry with an SDK's commit ID is

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -88,7 +89,7 @@ func FindDamagedReplacements(
 	loader := tree.NewLoader(runtime, store, 0)
 	for runIndex, keys := range keysByRun {
 		if len(keys) > 0 && err == nil {
-			sessions := tree.NewSessionIterator([]tree.RunReader{readers[runIndex]}, format.GetRange(manifest), "")
+			sessions := tree.NewSessionIterator([]tree.RunReader{readers[runIndex]}, keyspace.GetRange(manifest), "")
 			err = findCorruptObjects(ctx, loader, sessions, keys, isCorrupt)
 		}
 		readers[runIndex] = tree.RunReader{} // releases its buffers
@@ -118,7 +119,7 @@ func findCorruptObjects(
 			}
 			loader.AddExtent(key, extent.Extent, func(data []byte, damage error) error {
 				if damage == nil {
-					_, damage = format.DecodeExtent(nil, data, extent.Extent, hash, extent.NextIndex)
+					_, damage = format.DecodeExtent(nil, data, extent.Extent, uint64(hash), extent.NextIndex)
 				}
 				isCorrupt[key] = isCorrupt[key] || damage != nil
 				return nil

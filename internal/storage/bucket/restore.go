@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -20,7 +21,7 @@ func BuildRestoredManifests(
 ) (manifests []*format.Manifest, err error) {
 	for _, manifest := range published {
 		lastVersion := format.GetVersionCounter(manifest)
-		switch hashRange := format.GetRange(manifest); {
+		switch hashRange := keyspace.GetRange(manifest); {
 		case manifest.Generation >= generation:
 			return nil, fmt.Errorf("cannot restore as generation %d: range %v already has generation %d",
 				generation, hashRange, manifest.Generation)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
@@ -14,7 +14,7 @@ func TestRestoredManifestsNeedANewerGenerationAndSkipVersions(t *testing.T) {
 		c.Split(0)
 		flushSessions(c)
 		c.Restore()
-		published, err := bucket.LoadManifests(context.Background(), c.Store, format.AllHashes)
+		published, err := bucket.LoadManifests(context.Background(), c.Store, keyspace.AllHashes)
 		c.Check(err)
 		for _, generation := range []uint64{1, 2} {
 			if _, err := bucket.BuildRestoredManifests(published, generation, 0); err == nil {

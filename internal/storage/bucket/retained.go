@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // A restore starts a partition without a readable manifest empty. Its objects then look like orphans, although they
@@ -18,7 +18,7 @@ const (
 
 // retainedRange selects the keys that were written for hashRange before generation.
 type retainedRange struct {
-	hashRange  format.HashRange
+	hashRange  keyspace.Range
 	generation uint64
 }
 
@@ -45,7 +45,7 @@ func ListRetainedRanges(ctx context.Context, store objstore.Store) (ranges Retai
 
 // ContainsWriter reports whether the keys that the partition writer wrote in generation are retained. That
 // includes the ancestors of a lost partition, whose objects it may have shared.
-func (ranges RetainedRanges) ContainsWriter(writer format.HashRange, generation uint64) bool {
+func (ranges RetainedRanges) ContainsWriter(writer keyspace.Range, generation uint64) bool {
 	return slices.ContainsFunc(ranges, func(r retainedRange) bool {
 		return generation < r.generation && r.hashRange.OverlapsRange(writer)
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -23,7 +24,7 @@ func FindReplacingManifests(
 	if len(files) == 0 {
 		return nil, nil
 	}
-	successors, err := LoadManifests(ctx, store, format.GetRange(manifest))
+	successors, err := LoadManifests(ctx, store, keyspace.GetRange(manifest))
 	for _, file := range files {
 		isFile := func(other *formatpb.IndexFile) bool { return format.GetFileID(other) == format.GetFileID(file) }
 		isRun := func(run *formatpb.Run) bool { return isFile(run.File) }
@@ -89,7 +90,7 @@ func VisitMismatches(
 // It returns the first defect of each data object by key. Damage of the index is an error.
 func VerifyRun(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	hashRange format.HashRange, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
+	hashRange keyspace.Range, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
 ) (map[string]error, error) {
 	v := &verifier{runtime: runtime, store: store, isTrusted: isTrusted}
 	damagedKeys := map[string]error{}
@@ -100,7 +101,7 @@ func VerifyRun(
 // VerifyRunObjects is VerifyRun without the check of the index's structure, so it reads the index only once.
 func VerifyRunObjects(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	hashRange format.HashRange, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
+	hashRange keyspace.Range, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
 ) (map[string]error, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

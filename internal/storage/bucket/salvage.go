@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -34,7 +35,7 @@ func (c *lossChecker) confirmLoss(ctx context.Context, key string) error {
 	if c.isLost[key] {
 		return nil
 	}
-	manifests, err := LoadManifests(ctx, c.store, format.GetRange(c.manifest))
+	manifests, err := LoadManifests(ctx, c.store, keyspace.GetRange(c.manifest))
 	if err != nil && !tree.IsDamage(err) { // c.manifest may be a copy.
 		return err
 	}
@@ -115,12 +116,12 @@ func openDamagedRuns(ctx context.Context, losses *lossChecker) (runs []tree.RunR
 
 // divideRange cuts hashRange at the bounds of all manifests, so that a corrupt one affects only its parts. Where no
 // manifest exists, the bounds are those of the copies.
-func divideRange(ctx context.Context, store objstore.Store, hashRange format.HashRange) ([]format.HashRange, error) {
+func divideRange(ctx context.Context, store objstore.Store, hashRange keyspace.Range) ([]keyspace.Range, error) {
 	ids, err := ListManifests(ctx, store, "")
 	if err != nil {
 		return nil, err
 	}
-	var parts []format.HashRange
+	var parts []keyspace.Range
 	for _, part := range cutRange(hashRange, ids) {
 		var copiedIDs []format.ManifestID
 		if !slices.ContainsFunc(ids, func(id format.ManifestID) bool { return id.Range.OverlapsRange(part) }) {
@@ -137,17 +138,17 @@ func divideRange(ctx context.Context, store objstore.Store, hashRange format.Has
 }
 
 // cutRange cuts hashRange at the bounds of ids.
-func cutRange(hashRange format.HashRange, ids []format.ManifestID) []format.HashRange {
+func cutRange(hashRange keyspace.Range, ids []format.ManifestID) []keyspace.Range {
 	lastHashes := []uint64{hashRange.Last}
 	for _, id := range ids {
 		lastHashes = append(lastHashes, id.Range.First-1, id.Range.Last)
 	}
 	slices.Sort(lastHashes)
-	var parts []format.HashRange
+	var parts []keyspace.Range
 	firstHash := hashRange.First
 	for _, lastHash := range slices.Compact(lastHashes) {
 		if hashRange.ContainsHash(lastHash) {
-			parts = append(parts, format.HashRange{First: firstHash, Last: lastHash})
+			parts = append(parts, keyspace.Range{First: firstHash, Last: lastHash})
 			firstHash = lastHash + 1
 		}
 	}

@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -29,11 +28,11 @@ func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(1, s.C
 
 // ContainsSession reports whether sessionID belongs to s.
 func (s Shard) ContainsSession(sessionID string) bool {
-	return s.getRange().ContainsHash(xxhash.Sum64String(sessionID))
+	return s.getRange().ContainsSession(keyspace.HashSessionID(sessionID))
 }
 
-func (s Shard) getRange() format.HashRange {
-	hashRange := format.AllHashes
+func (s Shard) getRange() keyspace.Range {
+	hashRange := keyspace.AllHashes
 	if s.Index > 0 {
 		hashRange.First, _ = bits.Div64(s.Index, 0, s.Count)
 	}
@@ -45,7 +44,7 @@ func (s Shard) getRange() format.HashRange {
 }
 
 // selectHashes returns the hashes of manifest, which overlaps the shard, that belong to the shard.
-func (s Shard) selectHashes(manifest *format.Manifest) format.HashRange {
+func (s Shard) selectHashes(manifest *format.Manifest) keyspace.Range {
 	own := s.getRange()
-	return format.HashRange{First: max(own.First, manifest.FirstHash), Last: min(own.Last, manifest.LastHash)}
+	return keyspace.Range{First: max(own.First, manifest.FirstHash), Last: min(own.Last, manifest.LastHash)}
 }

@@ -7,9 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -31,7 +30,7 @@ const (
 // of the newest manifest. A lost manifest leaves such files. So does a cluster that stops before the manifest's PUT,
 // and the two buckets are identical. In both cases the changes were committed, and a reader misses them.
 type UnpublishedChanges struct {
-	Range format.HashRange
+	Range keyspace.Range
 	// SessionIDs is sorted.
 	SessionIDs []string
 	// HasUnknownSessions is true if an index file is lost too, so that any session of Range may lack changes.
@@ -59,7 +58,7 @@ func (c UnpublishedChanges) isEmpty() bool { return len(c.SessionIDs) == 0 && !c
 // AreContainedIn reports whether manifests, which were loaded later, have the changes.
 func (c UnpublishedChanges) AreContainedIn(manifests []*format.Manifest) bool {
 	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
-		return format.GetRange(manifest).ContainsHash(c.newestHash) && manifest.LastVersion >= c.newestVersion
+		return keyspace.GetRange(manifest).ContainsHash(c.newestHash) && manifest.LastVersion >= c.newestVersion
 	})
 }
 
@@ -102,7 +101,7 @@ func recordPublishedVersions(changes []UnpublishedChanges, manifests []*format.M
 	for index := range changes {
 		c := &changes[index]
 		for _, manifest := range manifests {
-			if format.GetRange(manifest).ContainsHash(c.newestHash) && manifest.LastVersion > c.publishedVersion {
+			if keyspace.GetRange(manifest).ContainsHash(c.newestHash) && manifest.LastVersion > c.publishedVersion {
 				c.publishedVersion, hasProgress = manifest.LastVersion, true
 			}
 		}
@@ -119,7 +118,7 @@ func FindUnpublishedChanges(
 		return nil, err
 	}
 	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
-		hashRange := format.GetRange(manifest)
+		hashRange := keyspace.GetRange(manifest)
 		return lostRanges[hashRange] != nil || !shard.getRange().OverlapsRange(hashRange)
 	})
 	storedIDs, err := ListManifests(ctx, store, "")
@@ -142,7 +141,7 @@ func FindUnpublishedChanges(
 }
 
 // findStoredRange returns the range of the ancestor's manifest from which manifest is derived, or else its own.
-func findStoredRange(storedIDs []format.ManifestID, manifest *format.Manifest) format.HashRange {
+func findStoredRange(storedIDs []format.ManifestID, manifest *format.Manifest) keyspace.Range {
 	own := format.GetManifestID(manifest)
 	for _, id := range storedIDs {
 		if id.Generation == own.Generation && id.LogIndex == own.LogIndex && id.Range.ContainsRange(own.Range) {
@@ -155,7 +154,7 @@ func findStoredRange(storedIDs []format.ManifestID, manifest *format.Manifest) f
 // listUnreferencedFiles returns the index files of the writers in storedRange that can be newer than manifest. It skips
 // the keys that are older, so its calls do not grow with the stored data.
 func listUnreferencedFiles(
-	ctx context.Context, store objstore.Store, manifest *format.Manifest, storedRange format.HashRange,
+	ctx context.Context, store objstore.Store, manifest *format.Manifest, storedRange keyspace.Range,
 ) (files []*formatpb.IndexFile, err error) {
 	isKnown, newestIDs := collectKnownFiles(manifest)
 	visit := func(object objstore.ObjectInfo) (skipThrough string, err error) {
@@ -165,7 +164,7 @@ func listUnreferencedFiles(
 		}
 		oldest := newestIDs[id.Range]
 		oldest.Sequence -= min(oldest.Sequence, concurrentSequenceCount)
-		isRelevant := storedRange.ContainsRange(id.Range) && id.Range.OverlapsRange(format.GetRange(manifest))
+		isRelevant := storedRange.ContainsRange(id.Range) && id.Range.OverlapsRange(keyspace.GetRange(manifest))
 		switch {
 		case !isRelevant, id.Generation < manifest.Generation:
 			return id.GetTermEndKey(), nil
@@ -191,12 +190,12 @@ func listUnreferencedFiles(
 
 // collectKnownFiles returns the index files that manifest uses or has replaced, and for each writer the newest one
 // of its generation that it uses.
-func collectKnownFiles(manifest *format.Manifest) (map[format.ObjectID]bool, map[format.HashRange]format.ObjectID) {
+func collectKnownFiles(manifest *format.Manifest) (map[format.ObjectID]bool, map[keyspace.Range]format.ObjectID) {
 	isKnown := map[format.ObjectID]bool{}
 	for _, file := range format.GetIndexFiles(manifest) {
 		isKnown[format.GetFileID(file)] = true
 	}
-	newestIDs := map[format.HashRange]format.ObjectID{}
+	newestIDs := map[keyspace.Range]format.ObjectID{}
 	for id := range isKnown {
 		isNewer := format.ComparePositions(id.GetPosition(), newestIDs[id.Range].GetPosition()) > 0
 		if isNewer && id.Generation == manifest.Generation {
@@ -218,18 +217,18 @@ func readNewerSessions(
 	manifest *format.Manifest, files []*formatpb.IndexFile,
 ) (UnpublishedChanges, error) {
 	changes := UnpublishedChanges{
-		Range: format.GetRange(manifest), publishedVersion: format.GetVersionCounter(manifest),
+		Range: keyspace.GetRange(manifest), publishedVersion: format.GetVersionCounter(manifest),
 	}
 	isChanged := map[string]bool{}
 	for _, file := range files {
 		addSession := func(sessionID string, head format.Head) {
-			hash := xxhash.Sum64String(sessionID)
-			if head.Version <= changes.publishedVersion || !changes.Range.ContainsHash(hash) {
+			hash := keyspace.HashSessionID(sessionID)
+			if head.Version <= changes.publishedVersion || !changes.Range.ContainsSession(hash) {
 				return
 			}
 			isChanged[sessionID] = true
 			if head.Version > changes.newestVersion {
-				changes.newestVersion, changes.newestHash = head.Version, hash
+				changes.newestVersion, changes.newestHash = head.Version, uint64(hash)
 				changes.newestKey = format.GetFileID(file).GetIndexKey(0)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -70,7 +71,8 @@ func TestVerifyNamesExactlyTheSessionsOfALostManifest(t *testing.T) {
 func drawRequests(c *treetest.Cluster, sessionCount uint64) (sessions []format.SessionRequests) {
 	for hash := range sessionCount {
 		request := format.Request{Digest: binary.BigEndian.Uint64(c.NewMessages(1, 8)[0]), RemovalTime: 1}
-		sessions = append(sessions, format.SessionRequests{SessionHash: hash, Requests: []format.Request{request}})
+		sessions = append(sessions, format.SessionRequests{SessionHash: keyspace.SessionHash(hash),
+			Requests: []format.Request{request}})
 	}
 	return sessions
 }

@@ -9,10 +9,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -46,7 +45,7 @@ type DamagedSession struct {
 // verifiedFile is a run or deduplication section, as one partition sees it.
 type verifiedFile struct {
 	id        format.ObjectID
-	hashRange format.HashRange
+	hashRange keyspace.Range
 	isRun     bool
 }
 
@@ -81,7 +80,7 @@ func Verify(
 	if err := v.reportUnpublishedChanges(ctx); err != nil {
 		return v.report, err
 	}
-	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
+	if err := v.verifyRange(ctx, keyspace.AllHashes); err != nil {
 		return v.report, err
 	}
 	settings, err := ReadSettings(ctx, runtime, store)
@@ -112,7 +111,7 @@ func (v *verifier) reportUnpublishedChanges(ctx context.Context) error {
 }
 
 // verifyRange continues beside a corrupt manifest.
-func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) error {
+func (v *verifier) verifyRange(ctx context.Context, hashRange keyspace.Range) error {
 	manifests, damage := LoadManifests(ctx, v.store, hashRange)
 	if damage == nil {
 		return v.verifyPartitions(ctx, manifests)
@@ -137,7 +136,7 @@ func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) 
 }
 
 // verifyCopy checks the state from which a restore would continue a range without a readable manifest.
-func (v *verifier) verifyCopy(ctx context.Context, hashRange format.HashRange) error {
+func (v *verifier) verifyCopy(ctx context.Context, hashRange keyspace.Range) error {
 	copied, err := LoadCurrentCopy(ctx, v.runtime, v.store, hashRange)
 	if copied == nil {
 		return err
@@ -167,7 +166,7 @@ func (v *verifier) verifyPartitions(ctx context.Context, manifests []*format.Man
 // that manifest. An erasure replaces index files but keeps most data objects. No attempt reads those again, so the
 // attempts become short enough to end between two erasures.
 func (v *verifier) verifyPartition(ctx context.Context, manifest *format.Manifest) error {
-	hashRange := format.GetRange(manifest)
+	hashRange := keyspace.GetRange(manifest)
 	sessionCount, messageCount := v.report.SessionCount, v.report.MessageCount
 	var verifiedObjects tree.ObjectSet
 	v.onObjectVerified = verifiedObjects.AddObject
@@ -196,7 +195,7 @@ func (v *verifier) verifyPartition(ctx context.Context, manifest *format.Manifes
 	return fmt.Errorf("partition %v, in each of %d attempts: %w", hashRange, MaxManifestAttemptCount, errCollected)
 }
 
-func (v *verifier) reportPartition(ctx context.Context, hashRange format.HashRange, damage []error) error {
+func (v *verifier) reportPartition(ctx context.Context, hashRange keyspace.Range, damage []error) error {
 	v.report.PartitionCount++
 	if len(damage) == 0 {
 		return nil
@@ -208,7 +207,7 @@ func (v *verifier) reportPartition(ctx context.Context, hashRange format.HashRan
 }
 
 // findDamagedSessions reports what an export would skip. It reads no object again that is known to be intact.
-func (v *verifier) findDamagedSessions(ctx context.Context, hashRange format.HashRange) error {
+func (v *verifier) findDamagedSessions(ctx context.Context, hashRange keyspace.Range) error {
 	search := &exporter{runtime: v.runtime, store: v.store}
 	search.isVerified = func(run *formatpb.Run, key string) bool {
 		file := verifiedFile{format.GetFileID(run.File), hashRange, true}
@@ -242,7 +241,7 @@ func (d *manifestDamage) addResult(cause error, files ...*formatpb.IndexFile) er
 }
 
 func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest) (*manifestDamage, error) {
-	hashRange, damage := format.GetRange(manifest), &manifestDamage{}
+	hashRange, damage := keyspace.GetRange(manifest), &manifestDamage{}
 	var runFiles []*formatpb.IndexFile
 	for _, run := range manifest.Runs {
 		runFiles = append(runFiles, run.File)
@@ -272,7 +271,7 @@ func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest
 
 func (v *verifier) verifyDedupSections(ctx context.Context, manifest *format.Manifest, damage *manifestDamage) error {
 	getFile := func(section *formatpb.DedupSection) verifiedFile {
-		return verifiedFile{format.GetFileID(section.File), format.GetRange(manifest), false}
+		return verifiedFile{format.GetFileID(section.File), keyspace.GetRange(manifest), false}
 	}
 	causes, checks := make([]error, len(manifest.DedupSections)), sched.NewGroup(v.runtime, sectionCheckCount)
 	for index, section := range manifest.DedupSections {
@@ -333,7 +332,7 @@ func (v *verifier) verifyDedupSection(ctx context.Context, section *formatpb.Ded
 // verifyRun also reads the extents that newer runs have replaced, because a compaction may copy them.
 // It returns the damage of the index, and adds the first defect of each data object to damagedKeys.
 func (v *verifier) verifyRun(
-	ctx context.Context, hashRange format.HashRange, run *formatpb.Run, damagedKeys map[string]error,
+	ctx context.Context, hashRange keyspace.Range, run *formatpb.Run, damagedKeys map[string]error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -341,7 +340,7 @@ func (v *verifier) verifyRun(
 	objects, err := tree.ReadObjectTables(readers)
 	if err == nil {
 		err = v.verifyTable(readers[0].Content, run.File, run.Sessions, func(key, _ []byte) (uint64, error) {
-			return xxhash.Sum64(key), nil
+			return uint64(keyspace.HashSessionIDBytes(key)), nil
 		})
 	}
 	if err == nil {
@@ -355,7 +354,7 @@ func (v *verifier) verifyRun(
 
 // verifyObjects adds the first defect of each of objects, the run's object table, to damagedKeys.
 func (v *verifier) verifyObjects(
-	ctx context.Context, hashRange format.HashRange, reader tree.RunReader,
+	ctx context.Context, hashRange keyspace.Range, reader tree.RunReader,
 	objects []format.Object, damagedKeys map[string]error,
 ) error {
 	run, loader := reader.Run, tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
@@ -412,8 +411,8 @@ func (v *verifier) verifyObjects(
 	return nil
 }
 
-func (v *verifier) verifyExtent(data []byte, extent format.Extent, hash uint64) error {
-	commits, err := format.DecodeExtent(nil, data, extent, hash, extent.FirstIndex)
+func (v *verifier) verifyExtent(data []byte, extent format.Extent, hash keyspace.SessionHash) error {
+	commits, err := format.DecodeExtent(nil, data, extent, uint64(hash), extent.FirstIndex)
 	for _, commit := range commits {
 		summary, err := payload.Inspect(commit.Payload)
 		if err != nil || summary.MessageCount < int(commit.MessageCount) {
@@ -432,7 +431,7 @@ func (v *verifier) verifyCoverage(ctx context.Context, manifest *format.Manifest
 		return err
 	}
 	var sessionCount, messageCount int64
-	sessions := tree.NewSessionIterator(readers, format.GetRange(manifest), "")
+	sessions := tree.NewSessionIterator(readers, keyspace.GetRange(manifest), "")
 	for sessions.Next() {
 		switch head := sessions.Head; {
 		case head.Version > manifest.LastVersion:

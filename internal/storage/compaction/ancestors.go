@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -32,11 +33,11 @@ type supersededRanges struct {
 	// isComplete holds whether every unconfirmed replacement of a manifest exists.
 	isComplete map[format.ManifestID]bool
 	isListed   map[string]bool
-	states     map[format.HashRange]bucket.RangeState
+	states     map[keyspace.Range]bucket.RangeState
 
 	// batch holds data objects of batchWriter that only the object tables can tell from shared ones.
 	batch          tree.ObjectSet
-	batchWriter    format.HashRange
+	batchWriter    keyspace.Range
 	batchManifests []*format.Manifest
 
 	keys []string
@@ -47,7 +48,7 @@ type supersededRanges struct {
 	// retentionCause is nil unless keys remain because a replacement is damaged.
 	retentionCause error
 	// oldestAncestor covers the own range and the writers of the needed keys.
-	oldestAncestor format.HashRange
+	oldestAncestor keyspace.Range
 }
 
 // manifestCache fetches each manifest, which is immutable, once per search. Nested ancestors share
@@ -73,12 +74,12 @@ func newSupersededRanges(options Options, own *format.Manifest) *supersededRange
 	store := &manifestCache{Store: options.Store, contents: map[string][]byte{}}
 	return &supersededRanges{
 		store: store, options: options, own: own, isListed: collectListedKeys(own),
-		oldestAncestor: format.GetRange(own),
-		states:         map[format.HashRange]bucket.RangeState{}, isComplete: map[format.ManifestID]bool{},
+		oldestAncestor: keyspace.GetRange(own),
+		states:         map[keyspace.Range]bucket.RangeState{}, isComplete: map[format.ManifestID]bool{},
 	}
 }
 
-func (s *supersededRanges) recordNeededKey(writer format.HashRange) {
+func (s *supersededRanges) recordNeededKey(writer keyspace.Range) {
 	s.hasNeededKeys, s.oldestAncestor = true, s.oldestAncestor.CoverRange(writer)
 }
 
@@ -129,7 +130,7 @@ func (s *supersededRanges) addObject(ctx context.Context, key string, id format.
 
 func (s *supersededRanges) addManifest(ctx context.Context, key string, retained bucket.RetainedRanges) error {
 	id, ok := format.ParseManifestKey(key)
-	if !ok || id.Range == format.GetRange(s.own) || id.Generation > s.own.Generation ||
+	if !ok || id.Range == keyspace.GetRange(s.own) || id.Generation > s.own.Generation ||
 		retained.ContainsWriter(id.Range, id.Generation) {
 		return nil
 	}
@@ -142,9 +143,9 @@ func (s *supersededRanges) addManifest(ctx context.Context, key string, retained
 
 // loadSuccessors returns the manifests that decide whether key is an orphan, or none if it must stay.
 func (s *supersededRanges) loadSuccessors(
-	ctx context.Context, key string, writer format.HashRange, generation uint64,
+	ctx context.Context, key string, writer keyspace.Range, generation uint64,
 ) (_ []*format.Manifest, err error) {
-	isAncestor := writer.ContainsRange(format.GetRange(s.own))
+	isAncestor := writer.ContainsRange(keyspace.GetRange(s.own))
 	// A narrower range of this generation is a descendant, so this maintainer is stale.
 	if s.isListed[key] || len(s.keys) == maxOrphanCount || !isAncestor && generation == s.own.Generation {
 		return nil, nil
@@ -169,7 +170,7 @@ func (s *supersededRanges) loadSuccessors(
 // has not published may have inherited more than its parent has published.
 // A manifest from before the cluster's restore proves nothing either.
 func (s *supersededRanges) supersedesWriter(
-	ctx context.Context, state bucket.RangeState, writer format.HashRange,
+	ctx context.Context, state bucket.RangeState, writer keyspace.Range,
 ) (bool, error) {
 	for _, manifest := range state.Manifests {
 		// A recovery leaves the partitions of one cluster with different generations.
@@ -179,7 +180,7 @@ func (s *supersededRanges) supersedesWriter(
 				return false, err
 			}
 		}
-		if min(manifest.Generation, s.own.Generation) < s.clusterGeneration || format.GetRange(manifest) == writer {
+		if min(manifest.Generation, s.own.Generation) < s.clusterGeneration || keyspace.GetRange(manifest) == writer {
 			return false, nil
 		}
 	}
@@ -187,7 +188,7 @@ func (s *supersededRanges) supersedesWriter(
 }
 
 func (s *supersededRanges) addUnreferencedKey(
-	ctx context.Context, key string, writer format.HashRange, successors []*format.Manifest,
+	ctx context.Context, key string, writer keyspace.Range, successors []*format.Manifest,
 ) (err error) {
 	if len(s.keys) == maxOrphanCount {
 		return nil
@@ -254,7 +255,7 @@ func (s *supersededRanges) removeSharedObjects(
 		if !tree.IsDamage(err) {
 			return nil, false, err
 		}
-		state, err := bucket.LoadRangeState(ctx, s.store, format.GetRange(manifest))
+		state, err := bucket.LoadRangeState(ctx, s.store, keyspace.GetRange(manifest))
 		if err != nil || reloadCount == 0 {
 			return nil, false, err
 		}

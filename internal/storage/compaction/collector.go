@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -34,7 +35,7 @@ type collector struct {
 	isSearchFailing                    bool
 	hasCollectedAncestors, hasSearched atomic.Bool
 	// oldestAncestor is nil, or that of the last search that has deleted all other keys of ancestors.
-	oldestAncestor atomic.Pointer[format.HashRange]
+	oldestAncestor atomic.Pointer[keyspace.Range]
 	// retainsAncestor is true if the last search has found objects of an ancestor that a restore has retained.
 	retainsAncestor atomic.Bool
 	// searchedAt is the time.Duration at which the last search succeeded, or the collector started.
@@ -119,7 +120,7 @@ func (c *collector) listOldManifests(ctx context.Context, published *format.Mani
 	if err != nil {
 		return nil, err
 	}
-	ids, err := bucket.ListManifests(ctx, c.options.Store, format.GetRange(published).String()+"/")
+	ids, err := bucket.ListManifests(ctx, c.options.Store, keyspace.GetRange(published).String()+"/")
 	for _, id := range ids {
 		if id.Compare(format.GetManifestID(published)) < 0 && !retained.ContainsWriter(id.Range, id.Generation) {
 			keys = append(keys, id.GetKey())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/heapcap"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -34,7 +35,7 @@ func TestOrphansBeyondTheLimitOfOneEditAreCollected(t *testing.T) {
 		previous, content := c.Partitions[0].GetManifest(), []byte("orphan")
 		c.runWithoutMaintainers(func() {
 			c.Restore()
-			id := format.ObjectID{Range: format.GetRange(previous), Generation: previous.Generation}
+			id := format.ObjectID{Range: keyspace.GetRange(previous), Generation: previous.Generation}
 			for id.Sequence = range uint64(10 * maxOrphanCount) {
 				c.Check(c.Store.Put(context.Background(), id.GetDataKey(), content))
 			}

@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -118,7 +117,7 @@ func TestShrunkenRunsAreJoinedOnlyAfterAllPurges(t *testing.T) {
 
 func TestPurgedRunRemembersRequestsUntilTheReplayWindowEnds(t *testing.T) {
 	const digest = 77
-	hash := xxhash.Sum64String("long")
+	hash := keyspace.HashSessionID("long")
 	// The truncation removes no message of the request, nor any other of its run.
 	for _, kept := range []format.IndexRange{{}, {Next: 7}} {
 		runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
@@ -145,7 +144,7 @@ func TestPurgedRunRemembersRequestsUntilTheReplayWindowEnds(t *testing.T) {
 	}
 }
 
-func (c *testCluster) isReplay(sessionHash, digest uint64) bool {
+func (c *testCluster) isReplay(sessionHash keyspace.SessionHash, digest uint64) bool {
 	current, _ := c.Partitions[0].AcquireTree(context.Background())
 	defer current.Release()
 	hasRemoval, err := current.HasRemoval(sessionHash)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/scrub"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -93,9 +94,9 @@ func (m *Maintainer) IsAncestorCollectionLate() bool {
 
 // GetOldestAncestor returns the widest range of which the last search has left keys, which is the partition's own
 // if it has left none. isKnown is false before a search has succeeded. Any task may call it, also on a nil Maintainer.
-func (m *Maintainer) GetOldestAncestor() (ancestor format.HashRange, isKnown bool) {
+func (m *Maintainer) GetOldestAncestor() (ancestor keyspace.Range, isKnown bool) {
 	if m == nil || m.collector.oldestAncestor.Load() == nil {
-		return format.HashRange{}, false
+		return keyspace.Range{}, false
 	}
 	return *m.collector.oldestAncestor.Load(), true
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -16,7 +17,7 @@ const minObjectLimit = 16
 type History struct {
 	mutex sync.Mutex // guards both maps and their values
 	// inheritedAt holds, by the range of an ancestor, when a run that needs its objects was first seen.
-	inheritedAt map[format.HashRange]time.Duration
+	inheritedAt map[keyspace.Range]time.Duration
 	// partitions is indexed by first hash, so a left half continues the entry of its parent.
 	partitions map[uint64]*partitionHistory
 }
@@ -40,7 +41,7 @@ type partitionHistory struct {
 
 // NewHistory returns an empty History.
 func NewHistory() *History {
-	return &History{inheritedAt: map[format.HashRange]time.Duration{}, partitions: map[uint64]*partitionHistory{}}
+	return &History{inheritedAt: map[keyspace.Range]time.Duration{}, partitions: map[uint64]*partitionHistory{}}
 }
 
 func (h *History) getPartitionLocked(manifest *format.Manifest) *partitionHistory {
@@ -54,8 +55,8 @@ func (h *History) getPartitionLocked(manifest *format.Manifest) *partitionHistor
 func (h *History) observeInheritance(manifest *format.Manifest, now time.Duration) (age time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	observe := func(writer format.HashRange) {
-		if writer == format.GetRange(manifest) {
+	observe := func(writer keyspace.Range) {
+		if writer == keyspace.GetRange(manifest) {
 			return
 		}
 		if _, ok := h.inheritedAt[writer]; !ok {
@@ -64,9 +65,9 @@ func (h *History) observeInheritance(manifest *format.Manifest, now time.Duratio
 		age = max(age, now-h.inheritedAt[writer])
 	}
 	for _, run := range manifest.Runs {
-		observe(format.GetRange(run.File))
+		observe(keyspace.GetRange(run.File))
 		for _, dataRange := range run.DataRanges {
-			observe(format.GetRange(dataRange))
+			observe(keyspace.GetRange(dataRange))
 		}
 	}
 	return age

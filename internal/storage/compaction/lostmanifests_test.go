@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -20,7 +21,7 @@ func TestRestoreOfAdjacentLostPartitionsKeepsSharedObjects(t *testing.T) {
 				}
 			}
 			c.runWithoutMaintainers(func() { c.Split(0) })
-			parentPrefix := format.ObjectPrefix + format.GetRange(c.Partitions[1].GetManifest()).String()
+			parentPrefix := format.ObjectPrefix + keyspace.GetRange(c.Partitions[1].GetManifest()).String()
 			for range minIdleRunCount {
 				c.appendToSessions(sessionCount, 2000)
 				c.Flush()
@@ -30,7 +31,7 @@ func TestRestoreOfAdjacentLostPartitionsKeepsSharedObjects(t *testing.T) {
 			c.AdvanceTime(shortEraseDeadline)
 			c.runWithoutMaintainers(func() {
 				for _, lost := range c.Partitions[:2] {
-					deleteKeys(format.ManifestPrefix + format.GetRange(lost.GetManifest()).String())
+					deleteKeys(format.ManifestPrefix + keyspace.GetRange(lost.GetManifest()).String())
 				}
 				deleteKeys(bucket.ManifestCopyPrefix)
 				c.RestoreAllowingLostManifests()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -60,7 +61,7 @@ func TestSplitParentIsKeptUntilBothHalvesHaveRewrittenIt(t *testing.T) {
 		// The right half has no maintainer: first without a manifest, then with one that needs the parent.
 		for range 2 {
 			c.AdvanceTime(5 * shortEraseDeadline)
-			remaining := c.ListObjects(format.ObjectPrefix + format.AllHashes.String())
+			remaining := c.ListObjects(format.ObjectPrefix + keyspace.AllHashes.String())
 			if !slices.Equal(remaining, parentObjects) {
 				t.Fatalf("the parent has objects %v before the right half is rewritten, expected %v",
 					remaining, parentObjects)
@@ -196,7 +197,7 @@ func TestExportResumesAfterASplitAndACollection(t *testing.T) {
 				c.Store.SetGetHook(nil)
 				c.runWithoutMaintainers(func() { c.Split(0) })
 				c.AdvanceTime(2 * shortEraseDeadline)
-				hasCollected = len(c.ListObjects(format.ObjectPrefix+format.AllHashes.String())) == 0
+				hasCollected = len(c.ListObjects(format.ObjectPrefix+keyspace.AllHashes.String())) == 0
 			}
 		})
 		c.CheckBucket()

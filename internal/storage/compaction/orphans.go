@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -91,7 +92,7 @@ func (c *collector) listKeys(
 	ctx context.Context, own *referenceFilter, others *supersededRanges, fence *formatpb.KeyPosition,
 ) error {
 	manifest := own.current.Manifest()
-	ownRange := format.GetRange(manifest)
+	ownRange := keyspace.GetRange(manifest)
 	retained, err := c.listRetainedRanges(ctx, manifest)
 	if err != nil {
 		return err
@@ -103,7 +104,7 @@ func (c *collector) listKeys(
 		case !ok || id.Generation > manifest.Generation:
 		case retained.ContainsWriter(id.Range, id.Generation):
 			retainsAncestor = retainsAncestor || !ownRange.ContainsRange(id.Range)
-		case id.Range != format.GetRange(manifest):
+		case id.Range != keyspace.GetRange(manifest):
 			return others.addObject(ctx, key, id, isData)
 		case id.Generation < manifest.Generation || format.ComparePositions(id.GetPosition(), fence) < 0:
 			return own.addObject(key, id, isData)

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // putOrphan stores an object of an earlier term of the partition with manifest.
 func (c *testCluster) putOrphan(manifest *format.Manifest, content []byte) {
-	id := format.ObjectID{Range: format.GetRange(manifest), Generation: manifest.Generation}
+	id := format.ObjectID{Range: keyspace.GetRange(manifest), Generation: manifest.Generation}
 	c.Check(c.Store.Put(context.Background(), id.GetDataKey(), content))
 }
 
@@ -124,10 +125,10 @@ func TestOwnOrphanIsListedAlthoughEachSearchFindsAncestorKeys(t *testing.T) {
 			}
 			left := c.Partitions[0]
 			c.putOrphan(left.GetManifest(), []byte("own"))
-			ownID := format.ObjectID{Range: format.GetRange(left.GetManifest()), Generation: parent.Generation}
+			ownID := format.ObjectID{Range: keyspace.GetRange(left.GetManifest()), Generation: parent.Generation}
 			maintainer := NewMaintainer(c.getOptions(), left)
 			for index, isFenced := range []bool{false, true} {
-				ancestorID := format.ObjectID{Range: format.GetRange(parent), Generation: parent.Generation}
+				ancestorID := format.ObjectID{Range: keyspace.GetRange(parent), Generation: parent.Generation}
 				ancestorID.Sequence = uint64(index)
 				c.Check(c.Store.Put(context.Background(), ancestorID.GetDataKey(), []byte("ancestor")))
 				c.AdvanceTime(maintainer.options.schedule.CheckInterval)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -82,7 +83,7 @@ func selectNeededReplacements(current *tree.Tree, damaged []bucket.Replacement) 
 			return nil, err
 		}
 	}
-	sessions := tree.NewSessionIterator(current.GetRuns(), format.GetRange(current.Manifest()), "")
+	sessions := tree.NewSessionIterator(current.GetRuns(), keyspace.GetRange(current.Manifest()), "")
 	for len(idsByPosition) > 0 && sessions.Next() {
 		for _, extent := range sessions.Extents {
 			used := position{extent.RunIndex, extent.ObjectIndex}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -65,7 +66,7 @@ func selectRewrittenObjects(
 	for _, table := range tables {
 		for index := range table {
 			object := &table[index]
-			isInherited := object.ID.Range != format.GetRange(manifest)
+			isInherited := object.ID.Range != keyspace.GetRange(manifest)
 			switch {
 			case rewritten[object.ID]:
 			case selected.isErasure && (object.HasGarbage || isInherited && !object.IsEncrypted):

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/scrub"
@@ -12,12 +13,12 @@ import (
 )
 
 // getSharingRange returns the range of all partitions that can list the encrypted objects of manifest.
-func getSharingRange(manifest *format.Manifest) format.HashRange {
-	widest := format.GetRange(manifest)
+func getSharingRange(manifest *format.Manifest) keyspace.Range {
+	widest := keyspace.GetRange(manifest)
 	for _, run := range manifest.Runs {
 		for _, writer := range run.EncryptedRanges {
-			if format.GetRange(writer).ContainsRange(widest) {
-				widest = format.GetRange(writer)
+			if keyspace.GetRange(writer).ContainsRange(widest) {
+				widest = keyspace.GetRange(writer)
 			}
 		}
 	}
@@ -56,7 +57,7 @@ func (m *Maintainer) findSharedDamage(ctx context.Context, current *tree.Tree) e
 
 func (m *Maintainer) loadSharedDamage(ctx context.Context, own *format.Manifest) (map[format.ObjectID]bool, error) {
 	isDamaged := map[format.ObjectID]bool{}
-	if getSharingRange(own) == format.GetRange(own) {
+	if getSharingRange(own) == keyspace.GetRange(own) {
 		return isDamaged, nil
 	}
 	manifests, err := bucket.LoadManifests(ctx, m.options.Store, getSharingRange(own))

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -42,7 +43,7 @@ type yearMeter struct {
 
 func newYearMeter(workload *yearWorkload, intervalDays int) *yearMeter {
 	m := &yearMeter{yearWorkload: workload, intervalDays: intervalDays}
-	m.units.lastManifests = map[format.HashRange]*format.Manifest{}
+	m.units.lastManifests = map[keyspace.Range]*format.Manifest{}
 	m.Store.ObservePut = func(key string, data []byte) {
 		if isDataKey(key) {
 			m.dataBytes += int64(len(data)) * int64(m.dataScale)

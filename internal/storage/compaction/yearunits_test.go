@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -16,7 +17,7 @@ import (
 
 // yearUnits records the largest units of work of one report interval, to show which follow the age of a partition.
 type yearUnits struct {
-	lastManifests map[format.HashRange]*format.Manifest
+	lastManifests map[keyspace.Range]*format.Manifest
 	// maxJobIndexSize is the index that one merge, erasure or rewrite after a split replaces. The weight of its runs
 	// would be misleading: each purge can add one small object, and a scaled run is full at 39 instead of 262,144.
 	maxJobIndexSize int64
@@ -25,7 +26,7 @@ type yearUnits struct {
 
 // observeManifest requires that each edit is published by itself.
 func (u *yearUnits) observeManifest(manifest *format.Manifest, size int) {
-	hashRange := format.GetRange(manifest)
+	hashRange := keyspace.GetRange(manifest)
 	inputs := slices.DeleteFunc(slices.Clone(u.lastManifests[hashRange].GetRuns()), func(old *formatpb.Run) bool {
 		return slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool {
 			return format.GetFileID(run.File) == format.GetFileID(old.File)

@@ -1,6 +1,9 @@
 package format
 
-import "github.com/qcommit/qcommit/internal/api/payload"
+import (
+	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/keyspace"
+)
 
 // DecodeMessages returns the valid messages of commit.
 func (c Commit) DecodeMessages() ([][]byte, error) {
@@ -36,9 +39,11 @@ func CutCommit(commit Commit, trimIndex uint64) (Commit, error) {
 
 // DecodeLiveCommits is DecodeExtent with the removed messages cut out of the payloads. Only the first
 // and the last commit can be encoded again.
-func DecodeLiveCommits(commits []Commit, data []byte, extent Extent, sessionHash, trimIndex uint64) ([]Commit, error) {
+func DecodeLiveCommits(
+	commits []Commit, data []byte, extent Extent, sessionHash keyspace.SessionHash, trimIndex uint64,
+) ([]Commit, error) {
 	start := len(commits)
-	commits, err := DecodeExtent(commits, data, extent, sessionHash, trimIndex)
+	commits, err := DecodeExtent(commits, data, extent, uint64(sessionHash), trimIndex)
 	for index := start; index < len(commits) && extent.HasRemovedMessages && err == nil; index++ {
 		if commits[index].FirstIndex < trimIndex || index == len(commits)-1 {
 			commits[index], err = CutCommit(commits[index], trimIndex)

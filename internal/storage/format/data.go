@@ -29,15 +29,16 @@ func AppendCommit(destination []byte, commit Commit) []byte {
 	return bulk.Append(binary.AppendUvarint(destination, uint64(len(commit.Payload))), commit.Payload)
 }
 
-// FinishExtent appends the checksum of the extent that starts at object[offset].
-func FinishExtent(object []byte, offset int64, sessionHash uint64) []byte {
-	return binary.LittleEndian.AppendUint32(object, crc32.Update(uint32(sessionHash), castagnoliTable, object[offset:]))
+// FinishExtent appends the checksum of the extent that starts at object[offset]. In a data object, seed is the
+// session's hash.
+func FinishExtent(object []byte, offset int64, seed uint64) []byte {
+	return binary.LittleEndian.AppendUint32(object, crc32.Update(uint32(seed), castagnoliTable, object[offset:]))
 }
 
 // DecodeExtent verifies data and appends the commits that hold the messages [low, extent.NextIndex).
 // The first may start before low. The last has a lowered MessageCount if it has replaced messages.
 // Their payloads point into data, unless the extent is encrypted.
-func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low uint64) ([]Commit, error) {
+func DecodeExtent(commits []Commit, data []byte, extent Extent, seed, low uint64) ([]Commit, error) {
 	if extent.IsEncrypted() {
 		plaintext := make([]byte, len(data))
 		extent.Key.ApplyKeyStream(plaintext, data, extent.Offset)
@@ -45,7 +46,7 @@ func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low
 	}
 	size := len(data) - crc32.Size
 	if size < 0 ||
-		crc32.Update(uint32(sessionHash), castagnoliTable, data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
+		crc32.Update(uint32(seed), castagnoliTable, data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
 		return nil, fmt.Errorf("%w at offset %d: the checksum differs", ErrCorruptExtent, extent.Offset)
 	}
 	d := decoder{data: data[:size]}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // ErrEditRejected is wrapped by every error of ApplyEdit.
@@ -65,9 +66,9 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 
 func validateEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) error {
 	switch {
-	case edit == nil || edit.Generation != manifest.Generation || GetRange(edit) != GetRange(manifest):
+	case edit == nil || edit.Generation != manifest.Generation || keyspace.GetRange(edit) != keyspace.GetRange(manifest):
 		return fmt.Errorf("it is for range %v of generation %d, expected range %v of generation %d",
-			GetRange(edit), edit.GetGeneration(), GetRange(manifest), manifest.Generation)
+			keyspace.GetRange(edit), edit.GetGeneration(), keyspace.GetRange(manifest), manifest.Generation)
 	case logIndex <= manifest.LogIndex:
 		return fmt.Errorf("the manifest already has log index %d", manifest.LogIndex)
 	case (edit.Flush != nil || edit.Compaction != nil || len(edit.Relocations) > 0) &&
@@ -130,11 +131,11 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 // listInheritedRanges returns the ranges of the ancestors that wrote data objects of runs. Only the collector of
 // release 0.3 reads them.
 func listInheritedRanges(manifest *Manifest, runs []*formatpb.Run) (ranges []*formatpb.PartitionRange) {
-	isSeen := map[HashRange]bool{GetRange(manifest): true}
+	isSeen := map[keyspace.Range]bool{keyspace.GetRange(manifest): true}
 	for _, run := range runs {
 		for _, dataRange := range slices.Concat(run.DataRanges, run.EncryptedRanges) {
-			if !isSeen[GetRange(dataRange)] {
-				isSeen[GetRange(dataRange)] = true
+			if !isSeen[keyspace.GetRange(dataRange)] {
+				isSeen[keyspace.GetRange(dataRange)] = true
 				ranges = append(ranges, dataRange)
 			}
 		}
@@ -157,7 +158,7 @@ func expireDedupSections(manifest *Manifest, files []*formatpb.IndexFile, batch 
 func appendDroppedIndexKeys(keys []string, before, after *Manifest) []string {
 	isReferenced := collectFileIDs(GetIndexFiles(after))
 	for _, file := range GetIndexFiles(before) {
-		if id := GetFileID(file); !isReferenced[id] && id.Range == GetRange(before) {
+		if id := GetFileID(file); !isReferenced[id] && id.Range == keyspace.GetRange(before) {
 			for partIndex := range GetPartCount(file) {
 				keys = append(keys, id.GetIndexKey(partIndex))
 			}

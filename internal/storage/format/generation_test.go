@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 func TestNewGenerationSupersedesLostHistoryAndKeepsReplacements(t *testing.T) {
@@ -19,7 +20,7 @@ func TestNewGenerationSupersedesLostHistoryAndKeepsReplacements(t *testing.T) {
 	if GetManifestID(recovered).Compare(GetManifestID(lostHalf)) <= 0 || recovered.Fence != nil {
 		t.Errorf("StartGeneration = %v; expected no fence and a higher ID than %v", recovered, lostHalf)
 	}
-	replacement := ObjectID{Range: GetRange(manifest), Generation: 1, Term: 3, Sequence: 7}
+	replacement := ObjectID{Range: keyspace.GetRange(manifest), Generation: 1, Term: 3, Sequence: 7}
 	if written := ListUnconfirmedReplacements(recovered)[0]; !ContainsReplacement(written, replacement) {
 		t.Errorf("the replacements are %v; expected %v among them", written, replacement)
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // The key prefixes. After them, keys sort by the first hash of the partition that wrote them.
@@ -23,50 +24,16 @@ const (
 	indexSuffixLayout = "index%d"
 )
 
-// HashRange is a range of session hashes. Both bounds are inclusive.
-type HashRange struct{ First, Last uint64 }
-
-// AllHashes is the range of the whole cluster.
-var AllHashes = HashRange{0, ^uint64(0)}
-
-// GetRange returns the range of a manifest, edit, index file or partition range.
-func GetRange(message interface {
-	GetFirstHash() uint64
-	GetLastHash() uint64
-}) HashRange {
-	return HashRange{message.GetFirstHash(), message.GetLastHash()}
-}
-
-// ContainsHash reports whether hash is in r.
-func (r HashRange) ContainsHash(hash uint64) bool { return r.First <= hash && hash <= r.Last }
-
-// ContainsRange reports whether all of other is in r.
-func (r HashRange) ContainsRange(other HashRange) bool {
-	return r.First <= other.First && other.Last <= r.Last
-}
-
-// CoverRange returns the narrowest range that contains r and other.
-func (r HashRange) CoverRange(other HashRange) HashRange {
-	return HashRange{min(r.First, other.First), max(r.Last, other.Last)}
-}
-
-// OverlapsRange reports whether r and other have a hash in common.
-func (r HashRange) OverlapsRange(other HashRange) bool {
-	return r.First <= other.Last && other.First <= r.Last
-}
-
-func (r HashRange) String() string { return fmt.Sprintf("%016x-%016x", r.First, r.Last) }
-
 // ObjectID identifies a data object or an index file. No ID is used twice.
 type ObjectID struct {
 	// Range is the range of the partition that wrote the object.
-	Range                      HashRange
+	Range                      keyspace.Range
 	Generation, Term, Sequence uint64
 }
 
 // GetFileID returns the ID of file.
 func GetFileID(file *formatpb.IndexFile) ObjectID {
-	return ObjectID{GetRange(file), file.GetGeneration(), file.GetTerm(), file.GetSequence()}
+	return ObjectID{keyspace.GetRange(file), file.GetGeneration(), file.GetTerm(), file.GetSequence()}
 }
 
 // GetDataKey returns the key of the data object id.
@@ -130,7 +97,7 @@ func ParseObjectKey(key string) (id ObjectID, isData, ok bool) {
 
 // ManifestID identifies a manifest.
 type ManifestID struct {
-	Range      HashRange
+	Range      keyspace.Range
 	Generation uint64
 	Depth      uint32
 	LogIndex   uint64
@@ -138,7 +105,7 @@ type ManifestID struct {
 
 // GetManifestID returns the ID of manifest.
 func GetManifestID(manifest *formatpb.Manifest) ManifestID {
-	return ManifestID{GetRange(manifest), manifest.Generation, manifest.Depth, manifest.LogIndex}
+	return ManifestID{keyspace.GetRange(manifest), manifest.Generation, manifest.Depth, manifest.LogIndex}
 }
 
 // GetKey returns the key of the manifest id.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 const manifestMagic = "QCMANIF"
@@ -61,7 +62,7 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 
 func validateManifest(manifest *Manifest) error {
 	if manifest.FirstHash > manifest.LastHash {
-		return newCorruptionError("manifest range %v is empty", GetRange(manifest))
+		return newCorruptionError("manifest range %v is empty", keyspace.GetRange(manifest))
 	}
 	for _, run := range manifest.Runs {
 		if err := validateTable(run.File, run.Sessions); err != nil {
@@ -184,9 +185,9 @@ func GetRunIndexSize(run *formatpb.Run) int64 {
 }
 
 // ContainsWriter reports whether writers, the DataRanges or EncryptedRanges of a run, has hashRange.
-func ContainsWriter(writers []*formatpb.PartitionRange, hashRange HashRange) bool {
+func ContainsWriter(writers []*formatpb.PartitionRange, hashRange keyspace.Range) bool {
 	return slices.ContainsFunc(writers, func(other *formatpb.PartitionRange) bool {
-		return GetRange(other) == hashRange
+		return keyspace.GetRange(other) == hashRange
 	})
 }
 

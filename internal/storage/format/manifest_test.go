@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 func newTestFile(manifest *Manifest, sequence uint64) *formatpb.IndexFile {
@@ -92,7 +93,8 @@ func TestIndexFileIsListedForDeletionWithItsLastReference(t *testing.T) {
 
 func TestHalfNeverListsAnInheritedFile(t *testing.T) {
 	left, right := SplitManifest(newTestManifest(t), 10)
-	if GetRange(left) != (HashRange{0, 49}) || GetRange(right) != (HashRange{50, 99}) || right.Depth != 1 ||
+	if keyspace.GetRange(left) != (keyspace.Range{First: 0, Last: 49}) ||
+		keyspace.GetRange(right) != (keyspace.Range{First: 50, Last: 99}) || right.Depth != 1 ||
 		GetStoredBytes(left) != 1500 {
 		t.Fatalf("the halves are %v and %v", left, right)
 	}
@@ -146,7 +148,7 @@ func TestEveryBitFlipAndTruncationOfAManifestIsDetected(t *testing.T) {
 func TestKeysRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		first := rapid.Uint64().Draw(t, "first hash")
-		hashRange := HashRange{first, rapid.Uint64Min(first).Draw(t, "last hash")}
+		hashRange := keyspace.Range{First: first, Last: rapid.Uint64Min(first).Draw(t, "last hash")}
 		object := ObjectID{
 			hashRange, rapid.Uint64().Draw(t, "generation"), rapid.Uint64().Draw(t, "term"),
 			rapid.Uint64().Draw(t, "sequence"),

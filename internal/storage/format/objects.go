@@ -1,6 +1,10 @@
 package format
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/qcommit/qcommit/internal/keyspace"
+)
 
 const (
 	// objectRecordSize is six 8-byte fields: the range, generation, term, sequence, and sizes with flags.
@@ -71,7 +75,7 @@ func decodeObject(record *[objectRecordSize]byte) Object {
 	getField := func(field int) uint64 { return binary.LittleEndian.Uint64(record[8*field:]) }
 	last := getField(5)
 	return Object{
-		ID:   ObjectID{HashRange{getField(0), getField(1)}, getField(2), getField(3), getField(4)},
+		ID:   ObjectID{keyspace.Range{First: getField(0), Last: getField(1)}, getField(2), getField(3), getField(4)},
 		Size: int64(last & objectSizeMask), OwnedSize: int64(last >> objectSizeBits & objectSizeMask),
 		HasGarbage: last&garbageFlag != 0, IsEncrypted: last&encryptedObjectFlag != 0, IsSparse: last&sparseFlag != 0,
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // GetQuarantinedObjects returns the quarantined objects of runs.
@@ -39,7 +40,7 @@ func IsKeptInQuarantine(manifest *Manifest, key string) bool {
 // IsOwnKey reports whether the partition of manifest wrote the object key. Others may need the rest.
 func IsOwnKey(manifest *Manifest, key string) bool {
 	id, _, ok := ParseObjectKey(key)
-	return ok && id.Range == GetRange(manifest)
+	return ok && id.Range == keyspace.GetRange(manifest)
 }
 
 // NeedsRelease reports whether a corrupt object may hold removed bytes. Those of an inherited one can
@@ -68,7 +69,7 @@ func ContainsRuns(newer, older *Manifest) bool {
 func ListDamagedSharedObjects(manifest *Manifest) (ids []ObjectID) {
 	for _, object := range GetQuarantinedObjects(manifest.Runs...) {
 		id, _, _ := ParseObjectKey(object.Key)
-		if id.Range != GetRange(manifest) && object.State != formatpb.QuarantinedObject_MISSING {
+		if id.Range != keyspace.GetRange(manifest) && object.State != formatpb.QuarantinedObject_MISSING {
 			ids = append(ids, id)
 		}
 	}

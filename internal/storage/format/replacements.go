@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // ListUnconfirmedReplacements returns the output of each compaction whose inputs are still kept for manifest, oldest
@@ -29,7 +30,7 @@ func SetReplacementWriter(written *formatpb.Replacements, manifest *Manifest) {
 
 // ContainsReplacement reports whether written, which names its writer, has the data object or index file id.
 func ContainsReplacement(written *formatpb.Replacements, id ObjectID) bool {
-	if id.Term != written.Term || id.Generation != written.Generation || id.Range != GetRange(written.Writer) {
+	if id.Term != written.Term || id.Generation != written.Generation || id.Range != keyspace.GetRange(written.Writer) {
 		return false
 	}
 	_, hasSequence := slices.BinarySearch(written.Sequences, id.Sequence)
@@ -38,7 +39,7 @@ func ContainsReplacement(written *formatpb.Replacements, id ObjectID) bool {
 
 // PrecedesReplacements reports whether the index file was started before the objects of written, and so lists none.
 func PrecedesReplacements(file ObjectID, written *formatpb.Replacements) bool {
-	switch writer := GetRange(written.Writer); {
+	switch writer := keyspace.GetRange(written.Writer); {
 	case len(written.Sequences) == 0:
 		return true
 	case file.Generation != written.Generation:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // ReplayWindow is the time for which a request is remembered once it has no live message.
@@ -65,7 +66,7 @@ type Removal struct {
 
 // SessionRequests is what one run remembers of one session. It is built from the newest change to the oldest.
 type SessionRequests struct {
-	SessionHash uint64
+	SessionHash keyspace.SessionHash
 	Requests    []Request
 	// Removal applies to the requests in older runs.
 	Removal Removal
@@ -95,21 +96,21 @@ func GetHashTables(run *formatpb.Run) []*formatpb.IndexTable {
 }
 
 // AppendSessionKey appends a session's key in a removal table, which is the prefix of its request keys.
-func AppendSessionKey(destination []byte, sessionHash uint64) []byte {
-	return binary.BigEndian.AppendUint64(destination, sessionHash)
+func AppendSessionKey(destination []byte, sessionHash keyspace.SessionHash) []byte {
+	return sessionHash.AppendKey(destination)
 }
 
 // AppendRequestKey appends the key of the value in a request table that ends with digest.
-func AppendRequestKey(destination []byte, sessionHash, digest uint64) []byte {
+func AppendRequestKey(destination []byte, sessionHash keyspace.SessionHash, digest uint64) []byte {
 	return binary.BigEndian.AppendUint64(AppendSessionKey(destination, sessionHash), digest)
 }
 
 // DecodeSessionHash returns the session hash in a key of a request or removal table.
-func DecodeSessionHash(key []byte) (uint64, error) {
+func DecodeSessionHash(key []byte) (keyspace.SessionHash, error) {
 	if len(key) != SessionKeySize && len(key) != RequestKeySize {
 		return 0, newCorruptionError("key has %d bytes, expected %d or %d", len(key), SessionKeySize, RequestKeySize)
 	}
-	return binary.BigEndian.Uint64(key), nil
+	return keyspace.DecodeKey(key), nil
 }
 
 func encodeRemovalTime(removalTime int64) uint64 {

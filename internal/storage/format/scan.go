@@ -6,9 +6,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // ScanSessionHeads visits the sessions of an index file whose tables no manifest locates. Every block of the session
@@ -18,7 +17,8 @@ func ScanSessionHeads(reader ContentReader, file *formatpb.IndexFile, visit func
 	scanner := &fieldScanner{reader: reader, offset: HeaderSize, fileSize: file.Size}
 	var key, value []byte
 	for scanner.readField(&key) && scanner.readField(&value) {
-		if len(key) == 0 || !utf8.Valid(key) || !GetRange(file).ContainsHash(xxhash.Sum64(key)) {
+		if len(key) == 0 || !utf8.Valid(key) ||
+			!keyspace.GetRange(file).ContainsSession(keyspace.HashSessionIDBytes(key)) {
 			continue
 		}
 		if head, _, err := DecodeSessionEntry(value, math.MaxInt64, nil); err == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -56,7 +57,7 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	manifest, startedAt := current.Manifest(), s.options.Runtime.Elapsed()
 	state := s.getState(manifest)
 	previous := state.findings.Load()
-	s.hashRange = format.GetRange(manifest)
+	s.hashRange = keyspace.GetRange(manifest)
 	if previous.hashRange == s.hashRange {
 		s.findings.CompareAndSwap(nil, previous)
 	}
@@ -109,7 +110,7 @@ func (s *Scrubber) checkSuspectSessions(ctx context.Context, current *tree.Tree)
 	}
 	search := s.newSuspectSearch(current, s.inspectionStore)
 	for _, sessionID := range sessionIDs {
-		session := tree.NewSessionIterator(search.runs, format.GetRange(current.Manifest()), sessionID)
+		session := tree.NewSessionIterator(search.runs, keyspace.GetRange(current.Manifest()), sessionID)
 		if session.Next() && session.ID == sessionID {
 			session.Err = search.addSession(ctx, session)
 		}
@@ -230,7 +231,7 @@ func (i *inspection) checkRuns(
 	ctx context.Context, start, end int, record func(sessionID string, object *inspectedObject, isIntact bool),
 ) error {
 	loader := tree.NewLoader(i.options.Runtime, i.inspectionStore, 0)
-	sessions := tree.NewSessionIterator(i.current.GetRuns()[start:end], format.GetRange(i.current.Manifest()), "")
+	sessions := tree.NewSessionIterator(i.current.GetRuns()[start:end], keyspace.GetRange(i.current.Manifest()), "")
 	for ctx.Err() == nil && sessions.Next() {
 		sessionID := sessions.ID
 		for _, extent := range sessions.Extents {
@@ -281,7 +282,7 @@ func (i *inspection) excludeCollection(ctx context.Context) error {
 	if !hasDamage && len(i.damagedIndexKeys) == 0 {
 		return nil
 	}
-	newest, err := i.loadNewestManifest(ctx, format.GetRange(i.current.Manifest()))
+	newest, err := i.loadNewestManifest(ctx, keyspace.GetRange(i.current.Manifest()))
 	if err != nil {
 		return err
 	}
@@ -348,7 +349,7 @@ func (i *inspection) buildFindings(previous *Findings) *Findings {
 	manifest, now := i.current.Manifest(), i.options.Runtime.Elapsed()
 	findings := &Findings{
 		Rewrites: map[format.ObjectID][]format.ObjectID{}, IsConfirmed: map[format.ObjectID]bool{},
-		hashRange: format.GetRange(manifest), corruptSince: map[format.ObjectID]time.Duration{},
+		hashRange: keyspace.GetRange(manifest), corruptSince: map[format.ObjectID]time.Duration{},
 	}
 	for _, object := range i.objects {
 		if object.hasDamagedExtent {
@@ -387,7 +388,7 @@ func (o *inspectedObject) needsRewrite(manifest *format.Manifest, isConfirmed bo
 		return o.hasDamagedExtent && (o.exists || o.isNamed)
 	case o.hasIntactExtent:
 		return true
-	case !o.hasDamagedExtent && format.GetRange(o.run.File) != format.GetRange(manifest):
+	case !o.hasDamagedExtent && keyspace.GetRange(o.run.File) != keyspace.GetRange(manifest):
 		return true // The damaged extents belong to the other half of a split.
 	case o.quarantined.State == formatpb.QuarantinedObject_MISSING:
 		return o.exists

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -187,7 +188,7 @@ func (s *Scrubber) checkSessions(ctx context.Context, current *tree.Tree, positi
 	defer cancel()
 	manifest, runs := current.Manifest(), current.GetRuns()
 	search := s.newSuspectSearch(current, s.scanStore)
-	sessions := tree.NewSessionIterator(runs, format.GetRange(manifest), position.afterSessionID+"\x00")
+	sessions := tree.NewSessionIterator(runs, keyspace.GetRange(manifest), position.afterSessionID+"\x00")
 	for count := 1; sessions.Next(); count++ {
 		position.afterSessionID = sessions.ID
 		if position.skipCount > 0 {

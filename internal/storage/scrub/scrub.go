@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -76,7 +77,7 @@ type Findings struct {
 	// IsConfirmed holds the objects that have been corrupt for longer than a transient store fault lasts.
 	IsConfirmed map[format.ObjectID]bool
 
-	hashRange   format.HashRange
+	hashRange   keyspace.Range
 	damagedKeys []string
 	// corruptSince holds when each existing object was first found damaged.
 	corruptSince map[format.ObjectID]time.Duration
@@ -122,7 +123,7 @@ type Scrubber struct {
 	// The fields below belong to the task of Inspect. A new suspect waits for earliestInspectionAt, and
 	// known damage also for nextInspectionAt.
 	earliestInspectionAt, nextInspectionAt time.Duration
-	hashRange                              format.HashRange
+	hashRange                              keyspace.Range
 	// hasRepaired holds the data objects whose repair no inspection has checked yet.
 	hasRepaired map[format.ObjectID]bool
 	// repairError says why the last inspection could not repair an index file.
@@ -222,7 +223,7 @@ func (p *partitionState) takeSuspects() (keys []string) {
 
 // loadNewestManifest returns the partition's manifest, or errOutdated if the bucket has a newer one.
 // What it references was not collected before the call.
-func (s *Scrubber) loadNewestManifest(ctx context.Context, hashRange format.HashRange) (*format.Manifest, error) {
+func (s *Scrubber) loadNewestManifest(ctx context.Context, hashRange keyspace.Range) (*format.Manifest, error) {
 	ids, err := bucket.ListManifests(ctx, s.inspectionStore, hashRange.String()+"/")
 	if err != nil {
 		return nil, err

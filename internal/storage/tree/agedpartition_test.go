@@ -9,6 +9,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -18,7 +19,7 @@ var fullRunCount = flag.Int("full-runs", 2, "runs of BenchmarkAgedPartition; one
 // The IDs of all runs are interleaved, as random ones are.
 func BenchmarkAgedPartition(b *testing.B) {
 	const runSessionCount = DefaultFullRunWeight / entryCost
-	store, manifest := newBenchmarkStore(b), format.NewManifest(1, 0, format.AllHashes.Last)
+	store, manifest := newBenchmarkStore(b), format.NewManifest(1, 0, keyspace.AllHashes.Last)
 	keys := NewKeyAllocator(manifest, 1)
 	for runIndex := range *fullRunCount {
 		input := newFlushInput(runIndex, *fullRunCount, runSessionCount, 1, 16)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -100,7 +101,7 @@ func BenchmarkStoredSessions(b *testing.B) {
 	const runCount = 20
 	for _, sessionCount := range []int{1_000_000, 20_000_000} {
 		b.Run(fmt.Sprint(sessionCount), func(b *testing.B) {
-			store, manifest := newBenchmarkStore(b), format.NewManifest(1, 0, format.AllHashes.Last)
+			store, manifest := newBenchmarkStore(b), format.NewManifest(1, 0, keyspace.AllHashes.Last)
 			keys := NewKeyAllocator(manifest, 1)
 			for runIndex := range runCount {
 				edit, err := store.WriteRun(context.Background(), keys.BeginJob(),

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -90,7 +91,7 @@ func (t *Tree) LoadPages(miss *PageMissError, pages Pages, isLocalOnly bool, pre
 
 // PrefetchFilters reads, in parallel, the filter page for sessionHash of each large run, if miss is in
 // such a run. The lookup of a new session needs them all, and they outgrow the page cache.
-func (t *Tree) PrefetchFilters(miss *PageMissError, sessionHash uint64) {
+func (t *Tree) PrefetchFilters(miss *PageMissError, sessionHash keyspace.SessionHash) {
 	largeSize := t.store.options.Layout.LargeFileSize
 	if miss.reader.description.Size <= largeSize {
 		return
@@ -101,7 +102,7 @@ func (t *Tree) PrefetchFilters(miss *PageMissError, sessionHash uint64) {
 			reads.Go(func() error {
 				var cursor format.Cursor
 				cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)
-				cursor.TestFilter(sessionHash)
+				cursor.TestFilter(uint64(sessionHash))
 				return cursor.Err
 			})
 		}

@@ -5,8 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -62,7 +61,7 @@ func (l *suspectList) hasSuspect(isSelected func(string) bool) bool {
 }
 
 // HasSuspects reports whether a tree of hashRange may have suspect sessions or index keys.
-func (s *IndexStore) HasSuspects(hashRange format.HashRange) bool {
+func (s *IndexStore) HasSuspects(hashRange keyspace.Range) bool {
 	isKeyInRange := func(key string) bool {
 		id, _, _ := format.ParseObjectKey(key)
 		return id.Range.OverlapsRange(hashRange)
@@ -70,8 +69,8 @@ func (s *IndexStore) HasSuspects(hashRange format.HashRange) bool {
 	return s.suspectSessions.hasSuspect(selectSessions(hashRange)) || s.suspectIndexKeys.hasSuspect(isKeyInRange)
 }
 
-func selectSessions(hashRange format.HashRange) func(sessionID string) bool {
-	return func(sessionID string) bool { return hashRange.ContainsHash(xxhash.Sum64String(sessionID)) }
+func selectSessions(hashRange keyspace.Range) func(sessionID string) bool {
+	return func(sessionID string) bool { return hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) }
 }
 
 // ReportSuspectSession asks the scrubber to check a session that a read found damaged.
@@ -82,7 +81,7 @@ func (s *IndexStore) ReportSuspectIndexKey(key string) { s.suspectIndexKeys.addS
 
 // TakeSuspectSessions removes and returns the reported sessions in the tree's range.
 func (t *Tree) TakeSuspectSessions() []string {
-	return t.store.suspectSessions.takeSuspects(selectSessions(format.GetRange(t.manifest)))
+	return t.store.suspectSessions.takeSuspects(selectSessions(keyspace.GetRange(t.manifest)))
 }
 
 // TakeSuspectIndexKeys removes and returns the parts of the tree's index files that a replica could

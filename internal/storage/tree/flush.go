@@ -6,9 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -66,7 +65,7 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 		if err := validateChange(change, w.key); err != nil {
 			return nil, err
 		}
-		w.sessionHash = xxhash.Sum64String(change.ID)
+		w.sessionHash = keyspace.HashSessionID(change.ID)
 		for _, commit := range change.Commits {
 			if err := w.addCommit(commit); err != nil {
 				return nil, err

@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -13,7 +14,7 @@ func (t *Tree) ScanIdleSessions(
 	cutoff int64, afterID string, visit func(sessionID string, head format.Head, isIdle bool) bool,
 ) error {
 	runs := slices.DeleteFunc(t.GetRuns(), func(reader RunReader) bool { return reader.Run.OldestUpdateTime >= cutoff })
-	sessions := NewSessionIterator(runs, format.GetRange(t.manifest), afterID+"\x00")
+	sessions := NewSessionIterator(runs, keyspace.GetRange(t.manifest), afterID+"\x00")
 	sessions.skipsExtents = true
 	isIdle := func(head format.Head) bool { return !head.IsDeleted && head.UpdateTime < cutoff }
 	for sessions.Next() {

@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -78,7 +77,7 @@ func (r *extentResolver) finish() []RunExtent {
 // SessionIterator merges consecutive runs, oldest first, into one sequence of sessions sorted by ID.
 type SessionIterator struct {
 	runs      []RunReader
-	hashRange format.HashRange
+	hashRange keyspace.Range
 	// cursors has nil for each run that is exhausted.
 	cursors      []*format.Cursor
 	resolver     extentResolver
@@ -89,14 +88,14 @@ type SessionIterator struct {
 	// ID, Hash, Head and Extents describe the current session. Extents is valid until the next call
 	// of Next, and covers all live messages if the runs start with the manifest's oldest.
 	ID      string
-	Hash    uint64
+	Hash    keyspace.SessionHash
 	Head    format.Head
 	Extents []RunExtent
 	Err     error
 }
 
 // NewSessionIterator returns an iterator over the sessions in hashRange from firstID on.
-func NewSessionIterator(runs []RunReader, hashRange format.HashRange, firstID string) *SessionIterator {
+func NewSessionIterator(runs []RunReader, hashRange keyspace.Range, firstID string) *SessionIterator {
 	s := &SessionIterator{runs: runs, hashRange: hashRange, cursors: make([]*format.Cursor, len(runs))}
 	for index, reader := range runs {
 		s.cursors[index] = &format.Cursor{}
@@ -127,10 +126,10 @@ func (s *SessionIterator) Next() bool {
 		if newest == nil {
 			return false
 		}
-		s.ID, s.Hash = string(newest.Key), xxhash.Sum64(newest.Key)
+		s.ID, s.Hash = string(newest.Key), keyspace.HashSessionIDBytes(newest.Key)
 		s.Head, s.Err = format.DecodeHead(newest.Value)
 		// The inherited entries of the other half's sessions have gaps once a merge has dropped some.
-		isNeeded := s.hashRange.ContainsHash(s.Hash) && s.applyNewerRuns()
+		isNeeded := s.hashRange.ContainsSession(s.Hash) && s.applyNewerRuns()
 		s.consumeEntries(isNeeded && !s.skipsExtents)
 		if isNeeded {
 			return s.Err == nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -43,7 +44,8 @@ func (a *KeyAllocator) StartAt(now time.Time) { a.nextSequence = uint64(max(0, n
 // sequences exceed those of previous even after a jump of the clock. The gap is for canceled jobs that still run.
 func (a *KeyAllocator) StartAfter(previous *KeyAllocator) {
 	const sequenceGap = 1 << 20
-	if previous == nil || previous.term != a.term || format.GetRange(previous.manifest) != format.GetRange(a.manifest) {
+	if previous == nil || previous.term != a.term ||
+		keyspace.GetRange(previous.manifest) != keyspace.GetRange(a.manifest) {
 		return
 	}
 	previous.mutex.Lock()
@@ -85,7 +87,7 @@ func (j *Job) allocateID() format.ObjectID {
 	j.sequences = append(j.sequences, a.nextSequence)
 	a.nextSequence++
 	return format.ObjectID{
-		Range: format.GetRange(a.manifest), Generation: a.manifest.Generation, Term: a.term,
+		Range: keyspace.GetRange(a.manifest), Generation: a.manifest.Generation, Term: a.term,
 		Sequence: a.nextSequence - 1,
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -182,13 +183,13 @@ func (c ListingCheck) compareBatch(batch *ObjectSet, coversKey func(key string) 
 // listPrefixes returns the sorted key prefixes of the partitions that wrote the objects of manifest.
 func listPrefixes(manifest *format.Manifest) []string {
 	prefixes := map[string]bool{}
-	addWriter := func(writer format.HashRange) { prefixes[format.ObjectPrefix+writer.String()+"/"] = true }
+	addWriter := func(writer keyspace.Range) { prefixes[format.ObjectPrefix+writer.String()+"/"] = true }
 	for _, file := range format.GetIndexFiles(manifest) {
-		addWriter(format.GetRange(file))
+		addWriter(keyspace.GetRange(file))
 	}
 	for _, run := range manifest.Runs {
 		for _, writer := range slices.Concat(run.DataRanges, run.EncryptedRanges) {
-			addWriter(format.GetRange(writer))
+			addWriter(keyspace.GetRange(writer))
 		}
 		for _, object := range run.QuarantinedObjects {
 			id, _, _ := format.ParseObjectKey(object.Key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/heapcap"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -40,7 +41,7 @@ func TestListingHoldsOnlyOneBatchOfKeys(t *testing.T) {
 			Manifest: current.Manifest(), OpenRun: current.OpenRun, BatchSize: 50_000,
 			OnMismatch: func(found tree.Mismatch) { keys = append(keys, found.Key) },
 		}
-		store := &paddedStore{c.Store, 1000, format.ObjectID{Range: format.AllHashes, Generation: 2, Sequence: 1e9}}
+		store := &paddedStore{c.Store, 1000, format.ObjectID{Range: keyspace.AllHashes, Generation: 2, Sequence: 1e9}}
 		heapcap.Run(t, 12<<20, func() {
 			_, err := check.CompareWithStore(context.Background(), store)
 			c.Check(err)

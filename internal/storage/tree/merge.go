@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -76,12 +77,13 @@ type keptObject struct {
 // queuedExtent and queuedSession are the arguments of the loader's steps.
 type queuedExtent struct {
 	RunExtent
-	sessionHash, trimIndex uint64
+	sessionHash keyspace.SessionHash
+	trimIndex   uint64
 }
 
 type queuedSession struct {
 	id   string
-	hash uint64
+	hash keyspace.SessionHash
 	head format.Head
 }
 
@@ -134,8 +136,8 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 	m.writer = s.newRunWriter(ctx, job, options)
 	defer m.writer.close()
 	m.writer.bypassesMemoryCache = m.writer.store.options.DiskCache.IsEnabled()
-	sessions := NewSessionIterator(input.Runs, format.GetRange(input.Manifest), "")
-	sessions.newer = NewSessionIterator(input.NewerRuns, format.GetRange(input.Manifest), "")
+	sessions := NewSessionIterator(input.Runs, keyspace.GetRange(input.Manifest), "")
+	sessions.newer = NewSessionIterator(input.NewerRuns, keyspace.GetRange(input.Manifest), "")
 	for sessions.Next() {
 		if sessions.Head.IsDeleted && m.completesRemovals() {
 			m.droppedDeleteVersion = max(m.droppedDeleteVersion, sessions.Head.Version)
@@ -263,7 +265,7 @@ func (m *merger) keepExcessObjects() {
 	if m.KeepsUnusedObjects {
 		remainingCount = 0
 	}
-	own := format.GetRange(m.Manifest)
+	own := keyspace.GetRange(m.Manifest)
 	for runIndex, table := range m.Objects {
 		for objectIndex, object := range table {
 			switch {
@@ -290,7 +292,7 @@ func (m *merger) keepExtent(extent RunExtent, object format.Object) {
 
 // decodeExtent sets m.commits from data or, if that is damaged, from the cache. It returns the damage.
 func (m *merger) decodeExtent(
-	key string, data []byte, damage error, extent format.Extent, hash, trimIndex uint64,
+	key string, data []byte, damage error, extent format.Extent, hash keyspace.SessionHash, trimIndex uint64,
 ) error {
 	decode := func(data []byte) (err error) {
 		m.commits, err = format.DecodeLiveCommits(m.commits[:0], data, extent, hash, trimIndex)
@@ -308,7 +310,7 @@ func (m *merger) decodeExtent(
 	return damage
 }
 
-func (m *merger) copyCommits(extent format.Extent, hash uint64) error {
+func (m *merger) copyCommits(extent format.Extent, hash keyspace.SessionHash) error {
 	m.writer.sessionHash = hash
 	for _, commit := range m.commits {
 		if err := m.writer.addCommit(commit); err != nil {
@@ -325,7 +327,7 @@ func (m *merger) describeInputs() *formatpb.CompactionEdit {
 		edit.Inputs = append(edit.Inputs, reader.Run.File)
 		for objectIndex, object := range m.Objects[runIndex] {
 			kept := m.kept[runIndex][objectIndex]
-			if kept == nil && object.ID.Range == format.GetRange(m.Manifest) {
+			if kept == nil && object.ID.Range == keyspace.GetRange(m.Manifest) {
 				edit.ReplacedKeys = append(edit.ReplacedKeys, object.ID.GetDataKey())
 			} else if kept != nil {
 				m.markObject(&m.writer.objects[kept.outputIndex], kept.liveBytes, reader.Run)
@@ -338,12 +340,12 @@ func (m *merger) describeInputs() *formatpb.CompactionEdit {
 
 // markObject sets the flags of an object of the run input, of which the output needs liveBytes.
 func (m *merger) markObject(object *format.Object, liveBytes int64, input *formatpb.Run) {
-	own := format.GetRange(m.Manifest)
+	own := keyspace.GetRange(m.Manifest)
 	if !object.IsEncrypted {
 		object.HasGarbage = object.HasGarbage || liveBytes < object.Size-format.HeaderSize || object.ID.Range != own
 		return
 	}
-	if format.GetRange(input.File) != own {
+	if keyspace.GetRange(input.File) != own {
 		object.OwnedSize = liveBytes // The rest may belong to the other half.
 	}
 	object.IsSparse = object.IsSparse || 100*liveBytes < sparsePercent*object.OwnedSize

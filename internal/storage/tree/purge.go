@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -62,18 +63,18 @@ func (r RunReader) openProbeCursor(table *formatpb.IndexTable) (*format.Cursor, 
 }
 
 // NeedsPurge reports whether a merge of older alone, with newer as its NewerRuns, would remove anything.
-func NeedsPurge(older RunReader, newer []RunReader, hashRange format.HashRange, pace PaceFunc) (bool, error) {
+func NeedsPurge(older RunReader, newer []RunReader, hashRange keyspace.Range, pace PaceFunc) (bool, error) {
 	if isOutdated, err := hasOutdatedEntry(older, newer, hashRange, pace); isOutdated || err != nil {
 		return isOutdated, err
 	}
 	return lacksRemoval(older, newer, hashRange, pace)
 }
 
-func hasOutdatedEntry(older RunReader, newer []RunReader, hashRange format.HashRange, pace PaceFunc) (bool, error) {
+func hasOutdatedEntry(older RunReader, newer []RunReader, hashRange keyspace.Range, pace PaceFunc) (bool, error) {
 	entries, err := older.openProbeCursor(older.Run.Sessions)
 	sessions := NewSessionIterator(newer, hashRange, "")
 	for err == nil && sessions.Next() {
-		if entries.Find([]byte(sessions.ID), sessions.Hash) {
+		if entries.Find([]byte(sessions.ID), uint64(sessions.Hash)) {
 			head, err := format.DecodeHead(entries.Value)
 			if clipped, isNeeded := sessions.clipHead(head); !isNeeded || clipped != head || err != nil {
 				return true, err
@@ -86,7 +87,7 @@ func hasOutdatedEntry(older RunReader, newer []RunReader, hashRange format.HashR
 
 // lacksRemoval reports whether older has requests of a session of which only newer records a removal.
 // That record is what makes a lookup of the requests happen, so it must outlive the one in newer.
-func lacksRemoval(older RunReader, newer []RunReader, hashRange format.HashRange, pace PaceFunc) (bool, error) {
+func lacksRemoval(older RunReader, newer []RunReader, hashRange keyspace.Range, pace PaceFunc) (bool, error) {
 	if older.Run.Requests == nil {
 		return false, nil
 	}
@@ -98,9 +99,9 @@ func lacksRemoval(older RunReader, newer []RunReader, hashRange format.HashRange
 	removals.Reset(older.Content, older.Run.File, older.Run.Removals)
 	cursors, err := openRemovalCursors(newer, hashRange.First)
 	for _, removal := range cursors {
-		for err == nil && !removal.isExhausted && removal.sessionHash <= hashRange.Last {
+		for err == nil && !removal.isExhausted && uint64(removal.sessionHash) <= hashRange.Last {
 			key, hash := removal.cursor.Key, removal.sessionHash
-			hasRequests := requests.TestFilter(hash) && requests.Seek(key) && bytes.HasPrefix(requests.Key, key)
+			hasRequests := requests.TestFilter(uint64(hash)) && requests.Seek(key) && bytes.HasPrefix(requests.Key, key)
 			if hasRequests && (older.Run.Removals == nil || !removals.Seek(key) || !bytes.Equal(removals.Key, key)) {
 				return true, removals.Err
 			}

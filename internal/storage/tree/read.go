@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -22,7 +23,7 @@ const prefetchedPageCount = 8
 type sessionReader struct {
 	tree         *Tree
 	sessionID    string
-	sessionHash  uint64
+	sessionHash  keyspace.SessionHash
 	cacheVersion uint64
 	low          uint64
 	onDisk       commitcache.Session
@@ -43,7 +44,7 @@ func (t *Tree) ReadCommits(
 	if err != nil {
 		return nil, err
 	}
-	reader := sessionReader{tree: t, sessionID: sessionID, sessionHash: backend.HashSessionID(sessionID), low: low}
+	reader := sessionReader{tree: t, sessionID: sessionID, sessionHash: keyspace.HashSessionID(sessionID), low: low}
 	page := selectPage(extents, sizeLimit)
 	var size, requestedSize int64
 	for _, extent := range page {
@@ -158,7 +159,7 @@ func (r *sessionReader) decodeExtents(
 	for index, content := range contents {
 		var err error
 		start := len(commits)
-		commits, err = format.DecodeExtent(commits, content, extents[index].Extent, r.sessionHash, r.low)
+		commits, err = format.DecodeExtent(commits, content, extents[index].Extent, uint64(r.sessionHash), r.low)
 		if err != nil {
 			r.tree.store.options.Cache.Evict([]string{ranges[index].Key})
 			return nil, fmt.Errorf("object %s: %w", ranges[index].Key, err)

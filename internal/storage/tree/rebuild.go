@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -73,7 +74,7 @@ func RebuildObjects(ctx context.Context, runtime sched.Runtime, store objstore.S
 	if err != nil {
 		return err
 	}
-	sessions := NewSessionIterator([]RunReader{input.Output}, format.AllHashes, "")
+	sessions := NewSessionIterator([]RunReader{input.Output}, keyspace.AllHashes, "")
 	for sessions.Next() {
 		if err := r.queueSession(ctx, sessions); err != nil {
 			return err
@@ -125,7 +126,7 @@ func (r *rebuilder) resolveSources(session *SessionIterator) ([]RunExtent, error
 	resolver := extentResolver{low: session.Head.FirstIndex, high: session.Head.NextIndex}
 	for index, reader := range slices.Backward(r.Inputs) {
 		cursor := &r.cursors[index]
-		if cursor.Find([]byte(session.ID), session.Hash) {
+		if cursor.Find([]byte(session.ID), uint64(session.Hash)) {
 			if err := resolver.addEntry(index, reader.Run, cursor.Value); err != nil {
 				return nil, err
 			}
@@ -138,7 +139,7 @@ func (r *rebuilder) resolveSources(session *SessionIterator) ([]RunExtent, error
 
 // appendCommits writes those of commits that belong to targets, and returns the targets that are still incomplete.
 func (r *rebuilder) appendCommits(
-	ctx context.Context, commits []format.Commit, targets []RunExtent, sessionHash uint64,
+	ctx context.Context, commits []format.Commit, targets []RunExtent, sessionHash keyspace.SessionHash,
 ) ([]RunExtent, error) {
 	for _, commit := range commits {
 		if len(targets) == 0 || commit.FirstIndex < targets[0].FirstIndex {
@@ -160,9 +161,9 @@ func (r *rebuilder) appendCommits(
 }
 
 // finishExtent also stores the object if extent is its last, and reads it back.
-func (r *rebuilder) finishExtent(ctx context.Context, extent format.Extent, sessionHash uint64) error {
+func (r *rebuilder) finishExtent(ctx context.Context, extent format.Extent, sessionHash keyspace.SessionHash) error {
 	object := r.outputObjects[extent.ObjectIndex]
-	r.content = format.FinishExtent(r.content, min(extent.Offset, int64(len(r.content))), sessionHash)
+	r.content = format.FinishExtent(r.content, min(extent.Offset, int64(len(r.content))), uint64(sessionHash))
 	if size, expected := int64(len(r.content)), extent.Offset+extent.Length; size != expected {
 		return fmt.Errorf("%w: a rebuilt extent of %s ends at offset %d, expected %d",
 			format.ErrCorrupt, object.ID.GetDataKey(), size, expected)

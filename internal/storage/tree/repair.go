@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -73,7 +74,7 @@ func RepairRuns(ctx context.Context, store objstore.Store, input RepairInput) (R
 			r.result.UnreadableEntryCount += reader.Run.Sessions.EntryCount
 		}
 	}
-	r.sessions = NewSalvageIterator(input.Runs, format.GetRange(input.Manifest), "")
+	r.sessions = NewSalvageIterator(input.Runs, keyspace.GetRange(input.Manifest), "")
 	for r.sessions.findLowestID() {
 		if err := r.repairSession(); err != nil {
 			return RepairResult{}, err
@@ -121,7 +122,7 @@ func (r *repairer) repairSession() error {
 			r.result.UnreadableEntryCount--
 		}
 		switch {
-		case !r.sessions.hashRange.ContainsHash(hash):
+		case !r.sessions.hashRange.ContainsSession(hash):
 		case hasEntry:
 			if err := r.addReadableEntry(&session, cursor, writer); err != nil {
 				return err

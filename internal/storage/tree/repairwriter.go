@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -72,12 +73,12 @@ func (w *repairWriter) adoptExtent(extent *format.Extent) (isLost bool, err erro
 	return false, err
 }
 
-func (w *repairWriter) addEntry(sessionID string, hash uint64, entry sessionEntry) {
+func (w *repairWriter) addEntry(sessionID string, hash keyspace.SessionHash, entry sessionEntry) {
 	appendEntry := format.AppendSessionEntry
 	if w.source.Run.HasSegments {
 		appendEntry = format.AppendSegmentedEntry
 	}
-	w.sessions.AddEntry([]byte(sessionID), appendEntry(nil, entry.head, entry.extents), hash)
+	w.sessions.AddEntry([]byte(sessionID), appendEntry(nil, entry.head, entry.extents), uint64(hash))
 }
 
 // copyHashTable copies the readable entries of a request or removal table, which may be nil.
@@ -91,7 +92,7 @@ func (w *repairWriter) copyHashTable(table *formatpb.IndexTable) (*formatpb.Inde
 		if err != nil {
 			return nil, err
 		}
-		output.AddEntry(cursor.Key, cursor.Value, hash)
+		output.AddEntry(cursor.Key, cursor.Value, uint64(hash))
 	}
 	return finishOptionalTable(output), cursor.Err
 }

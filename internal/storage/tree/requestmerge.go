@@ -2,9 +2,11 @@ package tree
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -12,7 +14,7 @@ import (
 type hashCursor struct {
 	cursor      format.Cursor
 	addValue    func(session *format.SessionRequests, value []byte) error
-	sessionHash uint64
+	sessionHash keyspace.SessionHash
 	isExhausted bool
 }
 
@@ -55,7 +57,7 @@ func openHashCursors(runs []RunReader, firstHash uint64) (cursors []*hashCursor,
 		openTable := func(table *formatpb.IndexTable, opened *hashCursor) {
 			if table != nil && err == nil {
 				opened.cursor.Reset(reader.Content, reader.Run.File, table)
-				err = opened.recordMove(opened.cursor.Seek(format.AppendSessionKey(nil, firstHash)))
+				err = opened.recordMove(opened.cursor.Seek(binary.BigEndian.AppendUint64(nil, firstHash)))
 				cursors = append(cursors, opened)
 			}
 		}
@@ -78,7 +80,7 @@ func (m *merger) mergeRequests() error {
 	}
 	cursors, err := openHashCursors(m.Runs, m.Manifest.FirstHash)
 	cursors = append(newerCursors, cursors...)
-	isFinished := func(c *hashCursor) bool { return c.isExhausted || c.sessionHash > m.Manifest.LastHash }
+	isFinished := func(c *hashCursor) bool { return c.isExhausted || uint64(c.sessionHash) > m.Manifest.LastHash }
 	var session format.SessionRequests
 	for err == nil {
 		cursors = slices.DeleteFunc(cursors, isFinished)

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // HasRemoval reports whether a flushed delete, trim or truncation may have removed the messages of a
 // remembered request of a session. It reads only local files, and for most sessions only filters.
-func (t *Tree) HasRemoval(sessionHash uint64) (bool, error) {
+func (t *Tree) HasRemoval(sessionHash keyspace.SessionHash) (bool, error) {
 	l := lookupPool.Get().(*lookup)
 	defer lookupPool.Put(l)
 	l.key = format.AppendSessionKey(l.key[:0], sessionHash)
@@ -18,7 +19,7 @@ func (t *Tree) HasRemoval(sessionHash uint64) (bool, error) {
 			continue
 		}
 		l.cursor.Reset(reader.Content, reader.Run.File, reader.Run.Removals)
-		if l.cursor.Find(l.key, sessionHash) || l.cursor.Err != nil {
+		if l.cursor.Find(l.key, uint64(sessionHash)) || l.cursor.Err != nil {
 			return l.cursor.Err == nil, l.cursor.Err
 		}
 	}
@@ -26,7 +27,7 @@ func (t *Tree) HasRemoval(sessionHash uint64) (bool, error) {
 }
 
 // HasRequest reports whether a run remembers the request with digest. It reads only local files.
-func (t *Tree) HasRequest(sessionHash, digest uint64) (isFound bool, err error) {
+func (t *Tree) HasRequest(sessionHash keyspace.SessionHash, digest uint64) (isFound bool, err error) {
 	l := lookupPool.Get().(*lookup)
 	defer lookupPool.Put(l)
 	l.key = format.AppendRequestKey(l.key[:0], sessionHash, digest)
@@ -36,7 +37,8 @@ func (t *Tree) HasRequest(sessionHash, digest uint64) (isFound bool, err error) 
 			continue
 		}
 		cursor.Reset(reader.Content, reader.Run.File, reader.Run.Requests)
-		passesFilter := cursor.TestFilter(sessionHash) && (!reader.Run.HasDigestFilter || cursor.TestFilter(digest))
+		passesFilter := cursor.TestFilter(uint64(sessionHash)) &&
+			(!reader.Run.HasDigestFilter || cursor.TestFilter(digest))
 		if passesFilter && cursor.Seek(l.key) && bytes.HasPrefix(cursor.Key, sessionKey) {
 			cursor.Err = format.DecodeRequests(cursor.Value, func(request format.Request) {
 				isFound = isFound || request.Digest == digest

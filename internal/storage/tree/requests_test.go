@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -45,9 +46,9 @@ func mergeRequests(c *treetest.Cluster, start, end int, now int64) {
 func findRequest(c *treetest.Cluster, sessionHash, digest uint64) (hasRequest, hasRemoval bool) {
 	current := acquireTree(c)
 	defer current.Release()
-	hasRequest, err := current.HasRequest(sessionHash, digest)
+	hasRequest, err := current.HasRequest(keyspace.SessionHash(sessionHash), digest)
 	c.Check(err)
-	hasRemoval, err = current.HasRemoval(sessionHash)
+	hasRemoval, err = current.HasRemoval(keyspace.SessionHash(sessionHash))
 	c.Check(err)
 	return hasRequest, hasRemoval
 }
@@ -64,20 +65,23 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 			c.AdjustRun = func(run *formatpb.Run) { run.FlushCount = 30 } // Larger merges omit the digest filter.
 			for range 15 {
 				now += rapid.SampledFrom([]int64{0, 1, 15, 30}).Draw(t, "days") * day
-				session := format.SessionRequests{SessionHash: rapid.Uint64Range(0, 2).Draw(t, "session")}
+				session := format.SessionRequests{
+					SessionHash: keyspace.SessionHash(rapid.Uint64Range(0, 2).Draw(t, "session")),
+				}
 				if rapid.Bool().Draw(t, "removes") {
 					kept := format.IndexRange{First: rapid.Uint64Range(0, 4).Draw(t, "first")}
 					kept.Next = rapid.Uint64Range(0, 8).Draw(t, "next")
 					session.Removal = format.Removal{Time: now, Kept: kept}
 					for _, r := range model {
-						if r.sessionHash == session.SessionHash && r.removalTime == 0 &&
+						if r.sessionHash == uint64(session.SessionHash) && r.removalTime == 0 &&
 							(r.index < kept.First || r.index >= kept.Next) {
 							r.removalTime = now
 						}
 					}
 				}
 				for offset := range rapid.SampledFrom([]uint64{0, 1, 8, 70}).Draw(t, "request count") {
-					r := &modelRequest{session.SessionHash, uint64(len(model)) * 0x9e3779b97f4a7c15, offset % 8, 0}
+					r := &modelRequest{uint64(session.SessionHash), uint64(len(model)) * 0x9e3779b97f4a7c15,
+						offset % 8, 0}
 					model = append(model, r)
 					messages := format.IndexRange{First: r.index, Next: r.index + 1}
 					session.Requests = append(session.Requests, format.Request{Digest: r.digest, Messages: messages})
@@ -100,7 +104,8 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 			}
 			c.CheckBucket()
 			for hash := range uint64(3) {
-				flushRequests(c, format.SessionRequests{SessionHash: hash, Removal: format.Removal{Time: now}})
+				flushRequests(c,
+					format.SessionRequests{SessionHash: keyspace.SessionHash(hash), Removal: format.Removal{Time: now}})
 			}
 			mergeRequests(c, 0, len(c.Partitions[0].GetManifest().Runs), now+30*day+1)
 			if runs := c.Partitions[0].GetManifest().Runs; len(runs) > 0 {
@@ -131,10 +136,10 @@ func BenchmarkRequestLookup(b *testing.B) {
 	const runCount, sessionCount, requestCount = 30, 8, 50 // The tables fit into the page cache.
 	for name, lookUp := range map[string]func(*tree.Tree, uint64) (bool, error){
 		"without removal": func(current *tree.Tree, n uint64) (bool, error) {
-			return current.HasRemoval(n%sessionCount | 1)
+			return current.HasRemoval(keyspace.SessionHash(n%sessionCount | 1))
 		},
 		"with removal": func(current *tree.Tree, n uint64) (bool, error) {
-			return current.HasRequest(n%sessionCount, n*0xbf58476d1ce4e5b9+1)
+			return current.HasRequest(keyspace.SessionHash(n%sessionCount), n*0xbf58476d1ce4e5b9+1)
 		},
 	} {
 		b.Run(name, func(b *testing.B) {
@@ -143,7 +148,7 @@ func BenchmarkRequestLookup(b *testing.B) {
 				for run := range uint64(runCount) {
 					sessions := make([]format.SessionRequests, sessionCount)
 					for hash := range sessions {
-						sessions[hash].SessionHash = uint64(hash)
+						sessions[hash].SessionHash = keyspace.SessionHash(hash)
 						sessions[hash].Removal.Time = int64(1 - hash%2)
 						for index := run * requestCount; index < (run+1)*requestCount; index++ {
 							messages := format.IndexRange{First: 5 * index, Next: 5*index + 5}

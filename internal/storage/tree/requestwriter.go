@@ -21,7 +21,7 @@ func (w *runWriter) addRequests(session format.SessionRequests) {
 	hash := session.SessionHash
 	if session.Removal.Time != 0 {
 		w.value = format.AppendRemoval(w.value[:0], session.Removal)
-		w.removals.AddEntry(format.AppendSessionKey(key[:0], hash), w.value, hash)
+		w.removals.AddEntry(format.AppendSessionKey(key[:0], hash), w.value, uint64(hash))
 	}
 	slices.SortFunc(session.Requests, func(a, b format.Request) int {
 		w.pacer.CountBytes(comparisonCost)
@@ -29,7 +29,8 @@ func (w *runWriter) addRequests(session format.SessionRequests) {
 	})
 	for requests := range slices.Chunk(session.Requests, requestsPerValue) {
 		w.value = format.AppendRequests(w.value[:0], requests)
-		w.requests.AddEntry(format.AppendRequestKey(key[:0], hash, requests[len(requests)-1].Digest), w.value, hash)
+		w.requests.AddEntry(format.AppendRequestKey(key[:0], hash, requests[len(requests)-1].Digest), w.value,
+			uint64(hash))
 	}
 	if !w.omitsDigestFilter {
 		for _, request := range session.Requests {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/bulk"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -77,7 +78,7 @@ type runWriter struct {
 	objectBuffer, partBuffer *mempool.Buffer
 
 	// The current session. Its last extent is open while isExtentOpen.
-	sessionHash  uint64
+	sessionHash  keyspace.SessionHash
 	extents      []format.Extent
 	isExtentOpen bool
 	key, value   []byte
@@ -210,7 +211,7 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 func (w *runWriter) finishExtent() {
 	if w.isExtentOpen {
 		extent := &w.extents[len(w.extents)-1]
-		w.object, w.isExtentOpen = format.FinishExtent(w.object, extent.Offset, w.sessionHash), false
+		w.object, w.isExtentOpen = format.FinishExtent(w.object, extent.Offset, uint64(w.sessionHash)), false
 		extent.Length = int64(len(w.object)) - extent.Offset
 	}
 }
@@ -249,7 +250,7 @@ func (w *runWriter) finishSession(sessionID string, head format.Head) {
 	} else {
 		w.value = format.AppendSessionEntry(w.value[:0], head, w.extents)
 	}
-	w.sessions.AddEntry(w.key, w.value, w.sessionHash)
+	w.sessions.AddEntry(w.key, w.value, uint64(w.sessionHash))
 	for _, extent := range w.extents {
 		w.liveBytes += extent.Length
 	}

@@ -4,9 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -57,13 +56,13 @@ func (c *salvageCursor) skipGap(isValid bool) {
 func (c *salvageCursor) isAt(sessionID string) bool { return c.isValid && string(c.Key) == sessionID }
 
 // mayHide reports whether the run can have an unreadable entry of a session before the current one.
-func (c *salvageCursor) mayHide(sessionID string, hash uint64) (bool, error) {
+func (c *salvageCursor) mayHide(sessionID string, hash keyspace.SessionHash) (bool, error) {
 	if c.gapCause == nil || sessionID > c.gapLastID && !c.lacksRoot {
 		return false, nil
 	}
 	var lookup format.Cursor
 	lookup.Reset(c.reader.Content, c.reader.Run.File, c.reader.Run.Sessions)
-	lookup.Find([]byte(sessionID), hash) // It fails unless the filter is intact and excludes the session.
+	lookup.Find([]byte(sessionID), uint64(hash)) // It fails unless the filter is intact and excludes the session.
 	if IsDamage(lookup.Err) {
 		return true, nil
 	}
@@ -83,7 +82,7 @@ type SalvageIterator struct {
 }
 
 // NewSalvageIterator returns an iterator over the sessions in hashRange from firstID on.
-func NewSalvageIterator(runs []RunReader, hashRange format.HashRange, firstID string) *SalvageIterator {
+func NewSalvageIterator(runs []RunReader, hashRange keyspace.Range, firstID string) *SalvageIterator {
 	s := &SalvageIterator{SessionIterator: SessionIterator{runs: runs, hashRange: hashRange}}
 	for _, reader := range runs {
 		cursor := newSalvageCursor(reader, reader.Run.Sessions, []byte(firstID))
@@ -108,7 +107,7 @@ func (s *SalvageIterator) Next() bool {
 	for s.findLowestID() {
 		s.Damage = s.resolveSession()
 		s.advanceCursors()
-		if s.hashRange.ContainsHash(s.Hash) {
+		if s.hashRange.ContainsSession(s.Hash) {
 			return s.Err == nil
 		}
 	}
@@ -126,7 +125,7 @@ func (s *SalvageIterator) findLowestID() bool {
 	if lowest == nil || s.Err != nil {
 		return false
 	}
-	s.ID, s.Hash = string(lowest.Key), xxhash.Sum64(lowest.Key)
+	s.ID, s.Hash = string(lowest.Key), keyspace.HashSessionIDBytes(lowest.Key)
 	return true
 }
 

@@ -6,8 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -61,10 +60,10 @@ func (t *Tree) visitEntries(sessionID string, visit func(runIndex int, value []b
 	l := lookupPool.Get().(*lookup)
 	defer lookupPool.Put(l)
 	l.key = append(l.key[:0], sessionID...)
-	hash := xxhash.Sum64(l.key)
+	hash := keyspace.HashSessionIDBytes(l.key)
 	for runIndex, reader := range slices.Backward(t.runs) {
 		l.cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)
-		if l.cursor.Find(l.key, hash) {
+		if l.cursor.Find(l.key, uint64(hash)) {
 			if needsMore, err := visit(runIndex, l.cursor.Value); !needsMore || err != nil {
 				return err
 			}
@@ -112,7 +111,7 @@ func (t *Tree) FindDedup(key [16]byte, commitIDTime int64) (format.DedupRecord, 
 // ScanHeads visits the partition's sessions and tombstones with prefix after afterID, in order, until visit returns
 // false.
 func (t *Tree) ScanHeads(prefix, afterID string, visit func(sessionID string, head format.Head) bool) error {
-	sessions := NewSessionIterator(t.runs, format.GetRange(t.manifest), max(prefix, afterID+"\x00"))
+	sessions := NewSessionIterator(t.runs, keyspace.GetRange(t.manifest), max(prefix, afterID+"\x00"))
 	sessions.skipsExtents = true
 	for sessions.Next() && strings.HasPrefix(sessions.ID, prefix) {
 		if !visit(sessions.ID, sessions.Head) {

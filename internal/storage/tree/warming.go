@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -82,7 +83,7 @@ func (s *warmingStep) copySessions(ctx context.Context) error {
 	options := &s.tree.store.options
 	minUpdateTime := options.Runtime.Now().Add(-min(liveSessionAge, options.DiskCache.GetMaxAge())).UnixMicro()
 	pacer := options.Scheduler.NewPacer(ctx, pacing.Warming)
-	sessions := NewSessionIterator(s.runs, format.GetRange(s.tree.manifest), s.afterSessionID+"\x00")
+	sessions := NewSessionIterator(s.runs, keyspace.GetRange(s.tree.manifest), s.afterSessionID+"\x00")
 	for s.size < warmingStepSize && sessions.Next() {
 		s.afterSessionID = sessions.ID
 		s.size += visitCost

@@ -10,10 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -102,7 +101,7 @@ func NewCluster(t T, runtime sched.Runtime) *Cluster {
 		Sessions: map[string]*Session{}, isUnflushed: map[string]bool{}, random: rand.NewChaCha8([32]byte{}),
 	}
 	c.Check(bucket.WriteClusterMarker(context.Background(), c.Store, bucket.ClusterMarker{ClusterID: 1, Generation: 1}))
-	c.start([]*format.Manifest{format.NewManifest(1, 0, format.AllHashes.Last)})
+	c.start([]*format.Manifest{format.NewManifest(1, 0, keyspace.AllHashes.Last)})
 	c.Check(c.Partitions[0].Publish())
 	return c
 }
@@ -269,9 +268,9 @@ func (c *Cluster) Delete(id string) {
 
 // FindPartition returns the partition of a session.
 func (c *Cluster) FindPartition(id string) *Partition {
-	hash := xxhash.Sum64String(id)
+	hash := keyspace.HashSessionID(id)
 	return c.Partitions[slices.IndexFunc(c.Partitions, func(p *Partition) bool {
-		return format.GetRange(p.GetManifest()).ContainsHash(hash)
+		return keyspace.GetRange(p.GetManifest()).ContainsSession(hash)
 	})]
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -291,7 +292,7 @@ func TestInterruptedBackupAndRestoreResume(t *testing.T) {
 		_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
 		return err
 	}, func() {
-		if _, err := bucket.LoadManifests(f.ctx, target, format.AllHashes); err == nil {
+		if _, err := bucket.LoadManifests(f.ctx, target, keyspace.AllHashes); err == nil {
 			t.Fatal("an unfinished restore looks complete")
 		}
 	})

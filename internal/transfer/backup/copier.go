@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -69,7 +70,7 @@ func (t *transfer) completeCopy(ctx context.Context) (copyResult, error) {
 	if err != nil {
 		return copyResult{}, err
 	}
-	manifests, err := bucket.LoadManifests(ctx, t.source, format.AllHashes)
+	manifests, err := bucket.LoadManifests(ctx, t.source, keyspace.AllHashes)
 	if err != nil {
 		return copyResult{}, err
 	}
@@ -88,7 +89,7 @@ func (t *transfer) completeCopy(ctx context.Context) (copyResult, error) {
 				results[index], err = copier.copyPartition(groupCtx, manifest, 1)
 			}
 			if err != nil {
-				return fmt.Errorf("partition %v: %w", format.GetRange(manifest), err)
+				return fmt.Errorf("partition %v: %w", keyspace.GetRange(manifest), err)
 			}
 			t.progress.FinishedPartitionCount.Add(1)
 			return nil
@@ -159,7 +160,7 @@ func (c *partitionCopier) copyPartition(
 		}
 		return []copiedPartition{copied}, err
 	}
-	successors, err := bucket.LoadManifests(ctx, c.source, format.GetRange(manifest))
+	successors, err := bucket.LoadManifests(ctx, c.source, keyspace.GetRange(manifest))
 	if err != nil {
 		return nil, err
 	}
@@ -270,7 +271,7 @@ func (t *transfer) verifyAndRepairRun(
 ) (damagedKeys map[string]error, err error) {
 	runtime, memorySize := sched.NewSystemRuntime(), min(run.LiveBytes+run.File.Size, maxVerificationSize)
 	verifyRun := func() (err error) {
-		damagedKeys, err = bucket.VerifyRun(ctx, runtime, t.target, format.GetRange(manifest), run, isTrusted)
+		damagedKeys, err = bucket.VerifyRun(ctx, runtime, t.target, keyspace.GetRange(manifest), run, isTrusted)
 		return err
 	}
 	if err := t.runWithMemory(ctx, memorySize, verifyRun); err != nil || len(damagedKeys) == 0 {

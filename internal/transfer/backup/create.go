@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -190,7 +191,7 @@ func (r *record) addRegressions(ctx context.Context, repository objstore.Store, 
 				isReported[manifest] = true
 				r.OutdatedPartitions = append(r.OutdatedPartitions, fmt.Sprintf(
 					"partition %v: the source has lost a manifest, and backup %s has a newer state",
-					format.GetRange(manifest), earlier.ID))
+					keyspace.GetRange(manifest), earlier.ID))
 			}
 		}
 	}
@@ -202,7 +203,7 @@ func (r *record) hasNewerState(other *record, manifest *format.Manifest) bool {
 	return slices.ContainsFunc(r.manifests, func(own *format.Manifest) bool {
 		order := cmp.Or(cmp.Compare(r.getClusterGeneration(own), other.getClusterGeneration(manifest)),
 			cmp.Compare(own.Generation, manifest.Generation), cmp.Compare(own.LastVersion, manifest.LastVersion))
-		return order > 0 && format.GetRange(own).OverlapsRange(format.GetRange(manifest))
+		return order > 0 && keyspace.GetRange(own).OverlapsRange(keyspace.GetRange(manifest))
 	})
 }
 
@@ -260,7 +261,7 @@ func newRecord(startTime time.Time, copied copyResult) *record {
 	}, LastRecheckedKey: copied.lastRecheckedKey}
 	for _, partition := range copied.partitions {
 		if isPlaceholder(partition.manifest) {
-			created.OmittedRanges = append(created.OmittedRanges, format.GetRange(partition.manifest))
+			created.OmittedRanges = append(created.OmittedRanges, keyspace.GetRange(partition.manifest))
 			continue
 		}
 		partition.manifest.DeleteList = nil

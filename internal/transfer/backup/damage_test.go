@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -185,7 +186,7 @@ func TestPruneKeepsABackupWithANewerStateOfOnePartition(t *testing.T) {
 	for range 3 {
 		flushSessions(f.Cluster)
 	}
-	source, lostRange := f.cloneStore(f.Store), fmt.Sprint(format.GetRange(f.Partitions[0].GetManifest()))
+	source, lostRange := f.cloneStore(f.Store), fmt.Sprint(keyspace.GetRange(f.Partitions[0].GetManifest()))
 	for key := range f.readObjects(source) {
 		if _, isOlder := olderObjects[key]; !isOlder && strings.Contains(key, lostRange) {
 			f.Check(source.Delete(f.ctx, []string{key}))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -13,7 +14,7 @@ import (
 // verifyEarlierBackups adds to t.earlierDamage the damage of t.verifiedEntries that their records omit. It reads
 // an object once per hash range, in the oldest backup that has it, because later ones need no other extents of it.
 func (t *transfer) verifyEarlierBackups(ctx context.Context) error {
-	verifiedObjects := map[format.HashRange]*objectSet{}
+	verifiedObjects := map[keyspace.Range]*objectSet{}
 	newestFirst := slices.Clone(t.verifiedEntries)
 	slices.Reverse(newestFirst)
 	for earlier, err := range iterateRecords(ctx, t.target, newestFirst) {
@@ -22,7 +23,7 @@ func (t *transfer) verifyEarlierBackups(ctx context.Context) error {
 		}
 		var damage damageSet
 		for _, manifest := range earlier.manifests {
-			hashRange := format.GetRange(manifest)
+			hashRange := keyspace.GetRange(manifest)
 			if verifiedObjects[hashRange] == nil {
 				verifiedObjects[hashRange] = &objectSet{}
 			}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -96,7 +97,7 @@ func TestEveryBackupReportsARegressedPartition(t *testing.T) {
 	for range 3 {
 		flushSessions(f.Cluster)
 	}
-	lostRange := format.GetRange(f.Partitions[0].GetManifest()).String()
+	lostRange := keyspace.GetRange(f.Partitions[0].GetManifest()).String()
 	for key := range f.readObjects(f.Store) {
 		if _, isOlder := olderObjects[key]; !isOlder && strings.Contains(key, lostRange) {
 			f.DamageObject(key, treetest.Deletion)
@@ -198,8 +199,8 @@ func TestFirstBackupOmitsOnlyThePartitionWithoutAManifest(t *testing.T) {
 	f := newFixture(t)
 	f.Split(0)
 	flushSessions(f.Cluster)
-	lostRange := format.GetRange(f.Partitions[0].GetManifest())
-	intactRange := format.GetRange(f.Partitions[1].GetManifest())
+	lostRange := keyspace.GetRange(f.Partitions[0].GetManifest())
+	intactRange := keyspace.GetRange(f.Partitions[1].GetManifest())
 	source, target := f.cloneStore(f.Store), memstore.New()
 	for key := range f.readObjects(source) {
 		if id, isManifest := format.ParseManifestKey(key); isManifest && id.Range != intactRange {

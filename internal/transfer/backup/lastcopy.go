@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -81,7 +82,7 @@ func (p *pruner) keepNewerStates(
 		isKept[entry.id] = true
 		p.result.Problems = append(p.result.Problems, fmt.Sprintf("backup %s stays, because it has a newer state of "+
 			"partition %v than the newest backup; make a backup of that state, or run "+
-			"qcommit backup delete --backup %[1]s", entry.id, format.GetRange(manifests[index])))
+			"qcommit backup delete --backup %[1]s", entry.id, keyspace.GetRange(manifests[index])))
 	}
 	return nil
 }
@@ -106,7 +107,7 @@ func (p *pruner) holdsLostMessages(
 	for _, manifest := range newest.manifests {
 		sessions, err := p.describeLostSessions(ctx, candidate.findAncestor(manifest), manifest, isDamaged)
 		if tree.IsDamage(err) {
-			sessions = fmt.Sprintf("partition %v", format.GetRange(manifest))
+			sessions = fmt.Sprintf("partition %v", keyspace.GetRange(manifest))
 		} else if err != nil {
 			return false, err
 		}
@@ -124,7 +125,7 @@ func (p *pruner) holdsLostMessages(
 func (p *pruner) describeLostSessions(
 	ctx context.Context, ancestor, manifest *format.Manifest, isDamaged func(key string) bool,
 ) (string, error) {
-	runtime, hashRange := sched.NewSystemRuntime(), format.GetRange(manifest)
+	runtime, hashRange := sched.NewSystemRuntime(), keyspace.GetRange(manifest)
 	isDamagedObject := func(object format.Object) bool { return isDamaged(object.ID.GetDataKey()) }
 	for _, run := range manifest.Runs {
 		if ancestor == nil || hasDamagedPart(run.File, isDamaged) {

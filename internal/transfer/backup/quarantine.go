@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -27,7 +28,7 @@ func (c *collector) eraseQuarantinedObjects(ctx context.Context) error {
 		if len(run.QuarantinedObjects) == 0 || c.unreadableRuns[run] != nil {
 			continue
 		}
-		extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), c.repository, format.AllHashes, run,
+		extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), c.repository, keyspace.AllHashes, run,
 			isSelected)
 		if tree.IsDamage(err) {
 			c.unreadableRuns[run] = err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -54,7 +55,7 @@ func (s readableSource) List(
 
 // newPlaceholder returns an empty manifest that any other one supersedes. It lets a copy pass a range without a
 // manifest. It is never stored in a target, where it would look like an intact partition.
-func newPlaceholder(hashRange format.HashRange) *format.Manifest {
+func newPlaceholder(hashRange keyspace.Range) *format.Manifest {
 	return format.NewManifest(0, hashRange.First, hashRange.Last)
 }
 
@@ -71,7 +72,7 @@ func (r *record) listManifestsAndPlaceholders() []*format.Manifest {
 func (r *record) hasSuccessor(manifest *format.Manifest) bool {
 	id := format.GetManifestID(manifest)
 	return slices.ContainsFunc(r.manifests, func(own *format.Manifest) bool {
-		return format.GetRange(own).OverlapsRange(id.Range) && format.GetManifestID(own).Compare(id) > 0
+		return keyspace.GetRange(own).OverlapsRange(id.Range) && format.GetManifestID(own).Compare(id) > 0
 	})
 }
 
@@ -92,7 +93,7 @@ func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, 
 		lastDamage = damage
 		copied, err := bucket.LoadCurrentCopy(ctx, sched.NewSystemRuntime(), source, hashRange)
 		for _, manifest := range append(slices.Clone(previous.manifests), cmp.Or(copied, newPlaceholder(hashRange))) {
-			if err == nil && hashRange.OverlapsRange(format.GetRange(manifest)) {
+			if err == nil && hashRange.OverlapsRange(keyspace.GetRange(manifest)) {
 				err = bucket.PublishManifest(ctx, readable.substitutes, manifest)
 			}
 		}
@@ -106,7 +107,7 @@ func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, 
 	}
 	slices.Sort(j.sourceProblems)
 	j.source = readable
-	manifests, err := bucket.LoadManifests(ctx, readable, format.AllHashes)
+	manifests, err := bucket.LoadManifests(ctx, readable, keyspace.AllHashes)
 	if err == nil && len(slices.DeleteFunc(manifests, isPlaceholder)) == 0 {
 		return fmt.Errorf("no partition has a readable manifest, here or in the previous backup: %w", lastDamage)
 	}

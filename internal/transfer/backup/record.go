@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -62,7 +63,7 @@ type record struct {
 	// OriginID is 0 in a backup of release 51fb73e, whose origin is Cluster.
 	OriginID uint64 `json:"origin_id,string,omitempty"`
 	// OmittedRanges holds the ranges that Partitions lacks, because no manifest of them was readable.
-	OmittedRanges []format.HashRange `json:"omitted_ranges,omitempty"`
+	OmittedRanges []keyspace.Range `json:"omitted_ranges,omitempty"`
 	// Settings holds the newest revision of the cluster settings by its key.
 	Settings map[string][]byte `json:"settings"`
 	// LastRecheckedKey is the lastKey of the backup's indexRecheck.

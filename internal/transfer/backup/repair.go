@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -27,7 +28,7 @@ func (t *transfer) repairObject(ctx context.Context, run *formatpb.Run, key stri
 		}
 		return candidate.ID == id
 	}
-	extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), t.target, format.AllHashes, run, selectObject)
+	extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), t.target, keyspace.AllHashes, run, selectObject)
 	if err != nil || object.Size == 0 {
 		return ignoreDamage(err)
 	}

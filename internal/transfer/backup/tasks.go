@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -23,7 +24,7 @@ const (
 type task struct {
 	// name is the same in every process that plans with the same run and the same previous backup.
 	name      string
-	hashRange format.HashRange
+	hashRange keyspace.Range
 	run       *formatpb.Run
 	// isPending selects rows of the run's object table from firstRow on. It is empty in the task of the index file.
 	firstRow    int64
@@ -33,7 +34,7 @@ type task struct {
 
 // planTasks returns the tasks of the source's large runs that neither the previous backup nor a receipt covers.
 func (t *transfer) planTasks(ctx context.Context) (tasks []*task, err error) {
-	manifests, err := bucket.LoadManifests(ctx, t.source, format.AllHashes)
+	manifests, err := bucket.LoadManifests(ctx, t.source, keyspace.AllHashes)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func (t *transfer) planTasks(ctx context.Context) (tasks []*task, err error) {
 	for _, manifest := range manifests {
 		planned, err := t.planPartition(ctx, manifest, listing)
 		if err != nil {
-			return nil, fmt.Errorf("partition %v: %w", format.GetRange(manifest), err)
+			return nil, fmt.Errorf("partition %v: %w", keyspace.GetRange(manifest), err)
 		}
 		tasks = append(tasks, planned...)
 	}
@@ -60,7 +61,7 @@ func containsRun(manifest *format.Manifest, run *formatpb.Run) bool {
 // partitionPlanner divides the runs of one partition into tasks.
 type partitionPlanner struct {
 	*transfer
-	hashRange format.HashRange
+	hashRange keyspace.Range
 	receipts  *receiptSet
 	// previousObjects holds the objects of the previous backup's runs that merges have replaced since.
 	previousObjects objectSet
@@ -76,7 +77,7 @@ func (t *transfer) planPartition(
 	if len(largeRuns) == 0 {
 		return nil, nil
 	}
-	p := &partitionPlanner{transfer: t, hashRange: format.GetRange(manifest)}
+	p := &partitionPlanner{transfer: t, hashRange: keyspace.GetRange(manifest)}
 	p.receipts, err = t.taskStore.loadReceipts(ctx, listing, p.hashRange)
 	if err != nil {
 		return nil, err

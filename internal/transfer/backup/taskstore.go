@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 const (
@@ -81,11 +81,11 @@ func (s taskStore) storeReceipt(ctx context.Context, finished *task, verified re
 // loadReceipts reads the receipts of the partition hashRange and of its ancestors. Those of other partitions do not
 // count, because each verifies only its own sessions in a shared object. A damaged receipt is ignored.
 func (s taskStore) loadReceipts(
-	ctx context.Context, listing taskListing, hashRange format.HashRange,
+	ctx context.Context, listing taskListing, hashRange keyspace.Range,
 ) (*receiptSet, error) {
 	receipts := newReceiptSet()
 	err := runForEach(slices.Collect(maps.Keys(listing.hasReceipt)), func(name string) error {
-		var taskRange format.HashRange
+		var taskRange keyspace.Range
 		fieldCount, _ := fmt.Sscanf(name, "%016x-%016x-", &taskRange.First, &taskRange.Last)
 		if fieldCount != 2 || !taskRange.ContainsRange(hashRange) {
 			return nil

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -84,7 +85,7 @@ type copyJob struct {
 	// verifiedEntries names the earlier backups that are read completely after the copy.
 	verifiedEntries []*catalogEntry
 	// lostRanges holds the damage of each range whose newest manifest source replaces by an older one.
-	lostRanges map[format.HashRange]error
+	lostRanges map[keyspace.Range]error
 	// sourceProblems describes each unreadable manifest that source replaces by its current copy.
 	sourceProblems []string
 	// checkIsUnfinished returns errCopyFinished once any process has completed the job.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -114,7 +115,7 @@ func (c *partitionCopier) isTrusted(id format.ObjectID) bool {
 
 // trustReceipts marks as finished what tasks have verified for the range of manifest, if the target still lists it.
 func (c *partitionCopier) trustReceipts(ctx context.Context, manifest *format.Manifest, listing taskListing) error {
-	receipts, err := c.taskStore.loadReceipts(ctx, listing, format.GetRange(manifest))
+	receipts, err := c.taskStore.loadReceipts(ctx, listing, keyspace.GetRange(manifest))
 	if err != nil {
 		return err
 	}

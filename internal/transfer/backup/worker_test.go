@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -125,7 +126,7 @@ func TestWorkerThatFailsAtAnyPutCostsOnlyTime(t *testing.T) {
 		failing.remainingCount.Store(putCount)
 		options := RestoreOptions{CopyOptions: workerOptions}
 		_, _ = RestoreCluster(f.ctx, f.repository, failing, LatestID, options, &Progress{})
-		if _, err := bucket.LoadManifests(f.ctx, target, format.AllHashes); err == nil {
+		if _, err := bucket.LoadManifests(f.ctx, target, keyspace.AllHashes); err == nil {
 			t.Fatalf("after %d PUTs of a worker, the restore looks complete", putCount)
 		}
 		options.IsWorker = false

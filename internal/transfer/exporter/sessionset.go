@@ -11,11 +11,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
-	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // lockTimeout lets a killed predecessor release the file.
@@ -103,10 +102,10 @@ func openSessionSet(path string) (*sessionSet, error) {
 	return set, nil
 }
 
-func getHashPrefix(hash uint64) byte { return byte(hash >> 56) }
+func getHashPrefix[Hash ~uint64](hash Hash) byte { return byte(hash >> 56) }
 
 func encodeSessionKey(sessionID string) []byte {
-	return append([]byte{getHashPrefix(xxhash.Sum64String(sessionID))}, sessionID...)
+	return append([]byte{getHashPrefix(keyspace.HashSessionID(sessionID))}, sessionID...)
 }
 
 // writeUpdate stores s.state and the changes of the set atomically and durably.
@@ -120,7 +119,7 @@ func (s *sessionSet) writeUpdate(addedKeys [][]byte, removedIDs map[string]bool)
 			return err
 		}
 		for _, key := range addedKeys {
-			updated.Checksums[key[0]] += xxhash.Sum64(key)
+			updated.Checksums[key[0]] += getKeyChecksum(key)
 			if err := sessions.Put(key, []byte{}); err != nil {
 				return err
 			}
@@ -128,7 +127,7 @@ func (s *sessionSet) writeUpdate(addedKeys [][]byte, removedIDs map[string]bool)
 		for sessionID := range removedIDs {
 			key := encodeSessionKey(sessionID)
 			if sessions.Get(key) != nil {
-				updated.Checksums[key[0]] -= xxhash.Sum64(key)
+				updated.Checksums[key[0]] -= getKeyChecksum(key)
 			}
 			if err := sessions.Delete(key); err != nil {
 				return err
@@ -163,7 +162,7 @@ func (s *sessionSet) addSessions(sessionIDs []string) error {
 }
 
 // ListSessions implements bucket.ChangeSink.
-func (s *sessionSet) ListSessions(hashRange format.HashRange, afterID, lastID string) (sessionIDs []string, err error) {
+func (s *sessionSet) ListSessions(hashRange keyspace.Range, afterID, lastID string) (sessionIDs []string, err error) {
 	err = s.runTransaction(s.database.View, func(transaction *bbolt.Tx) error {
 		cursor := transaction.Bucket(sessionBucket).Cursor()
 		for prefix := int(getHashPrefix(hashRange.First)); prefix <= int(getHashPrefix(hashRange.Last)); prefix++ {
@@ -175,11 +174,11 @@ func (s *sessionSet) ListSessions(hashRange format.HashRange, afterID, lastID st
 				if lastID != "" && string(key[1:]) > lastID {
 					break
 				}
-				hash := xxhash.Sum64(key[1:])
+				hash := keyspace.HashSessionIDBytes(key[1:])
 				if getHashPrefix(hash) != key[0] {
 					return errDamagedSet
 				}
-				if hashRange.ContainsHash(hash) {
+				if hashRange.ContainsSession(hash) {
 					sessionIDs = append(sessionIDs, string(key[1:]))
 				}
 			}

@@ -43,7 +43,7 @@ func computePrefixChecksum(sessions *bbolt.Bucket, prefix byte) (checksum uint64
 		if bytes.Compare(previousKey, key) >= 0 || sessions.Get(key) == nil {
 			return 0, errDamagedSet
 		}
-		checksum, previousKey = checksum+xxhash.Sum64(key), key
+		checksum, previousKey = checksum+getKeyChecksum(key), key
 	}
 	return checksum, nil
 }
@@ -72,3 +72,5 @@ func (s *sessionSet) addMissingChecksums(transaction *bbolt.Tx) (err error) {
 	}
 	return err
 }
+
+func getKeyChecksum(key []byte) uint64 { return xxhash.Sum64(key) }

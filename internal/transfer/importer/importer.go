@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 const (
@@ -207,7 +207,7 @@ func (i *importer) enqueueChunk(ctx context.Context, c *chunk) error {
 		return err
 	}
 	select {
-	case i.queues[backend.HashSessionID(c.sessionID)%uint64(len(i.queues))] <- c:
+	case i.queues[uint64(keyspace.HashSessionID(c.sessionID))%uint64(len(i.queues))] <- c:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -228,8 +228,8 @@ func (i *importer) claimSession(sessionID, sourceName string) error {
 func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 	w := writer{
 		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
-		matchedVersions: map[uint64]uint64{}, reportWarning: i.reportWarning,
-		paddedIndexes: map[uint64]uint64{}, writtenVersions: map[uint64]uint64{},
+		matchedVersions: map[keyspace.SessionHash]uint64{}, reportWarning: i.reportWarning,
+		paddedIndexes: map[keyspace.SessionHash]uint64{}, writtenVersions: map[keyspace.SessionHash]uint64{},
 		trimmedSessions: map[string]*trimmedInput{},
 	}
 	failedSessions := map[string]bool{}

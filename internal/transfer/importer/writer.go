@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // maxPaddingCount bounds the first index of an imported session, which costs one commit per 10,000.
@@ -46,11 +47,11 @@ type writer struct {
 	reportWarning     func(format string, arguments ...any)
 	continuesSessions bool
 	// matchedVersions holds, by session hash, the last version that is known to have the history of the input.
-	matchedVersions map[uint64]uint64
+	matchedVersions map[keyspace.SessionHash]uint64
 	// writtenVersions holds, by session hash, the version of this import's last commit.
-	writtenVersions map[uint64]uint64
+	writtenVersions map[keyspace.SessionHash]uint64
 	// paddedIndexes holds, by session hash, the index up to which this import has padded.
-	paddedIndexes map[uint64]uint64
+	paddedIndexes map[keyspace.SessionHash]uint64
 	// trimmedSessions holds the sessions with input below their first index.
 	trimmedSessions map[string]*trimmedInput
 	// The last known head of sessionID. A missing session has version 0.
@@ -119,7 +120,7 @@ func (w *writer) loadHead(ctx context.Context) error {
 }
 
 func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
-	if paddedIndex := w.paddedIndexes[backend.HashSessionID(w.sessionID)]; c.firstIndex < paddedIndex {
+	if paddedIndex := w.paddedIndexes[keyspace.HashSessionID(w.sessionID)]; c.firstIndex < paddedIndex {
 		return fmt.Errorf("%w: the input is out of order: index %d follows index %d, at which the session now starts; "+
 			"delete the session, and pass its lines and files in order", errMismatch, c.firstIndex, paddedIndex)
 	}
@@ -188,7 +189,7 @@ func (w *writer) completeMetadata(ctx context.Context, c *chunk) error {
 	if c.metadata == nil || bytes.Equal(c.metadata, w.metadata) {
 		return nil
 	}
-	isInputNewer := w.continuesSessions || w.writtenVersions[backend.HashSessionID(w.sessionID)] == w.version
+	isInputNewer := w.continuesSessions || w.writtenVersions[keyspace.HashSessionID(w.sessionID)] == w.version
 	if len(w.metadata) > 0 || w.nextIndex != c.getNextIndex() || !isInputNewer {
 		w.reportWarning("%s: session %q keeps its current metadata, which differs from that of the input",
 			c.location, c.sessionID)
@@ -200,7 +201,7 @@ func (w *writer) completeMetadata(ctx context.Context, c *chunk) error {
 // hasInputHistory reports whether the session never had a message, or this import has compared or written the end of
 // its current version. Adjacent indexes prove nothing, because a session can have been deleted and written again.
 func (w *writer) hasInputHistory() bool {
-	return w.nextIndex == 0 || w.continuesSessions || w.matchedVersions[backend.HashSessionID(w.sessionID)] == w.version
+	return w.nextIndex == 0 || w.continuesSessions || w.matchedVersions[keyspace.HashSessionID(w.sessionID)] == w.version
 }
 
 // commitAfterPadding advances an empty session to the first index of a trimmed one, with empty messages that the same
@@ -224,7 +225,7 @@ func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
 			"been deleted or been lost; restore them with backup restore-sessions, or import only the rest with "+
 			"--prefix", errMismatch, c.flushedCount, c.firstIndex)
 	}
-	w.paddedIndexes[backend.HashSessionID(w.sessionID)] = c.firstIndex
+	w.paddedIndexes[keyspace.HashSessionID(w.sessionID)] = c.firstIndex
 	for w.nextIndex < c.getNextIndex() {
 		count := min(c.firstIndex-w.nextIndex, backend.MaxMessageCount)
 		request := &client.CommitRequest{Messages: make([][]byte, count), TrimBefore: new(w.nextIndex + count)}
@@ -259,7 +260,7 @@ func (w *writer) compareExisting(ctx context.Context, c *chunk, endIndex uint64)
 			}
 			index++
 		}
-		w.matchedVersions[backend.HashSessionID(w.sessionID)] = w.version
+		w.matchedVersions[keyspace.HashSessionID(w.sessionID)] = w.version
 	}
 	return nil
 }
@@ -277,7 +278,7 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 		w.metadata = request.Metadata
 	}
 	w.version, w.nextIndex = response.Version, response.NextIndex
-	w.writtenVersions[backend.HashSessionID(w.sessionID)] = w.version
-	w.matchedVersions[backend.HashSessionID(w.sessionID)] = w.version
+	w.writtenVersions[keyspace.HashSessionID(w.sessionID)] = w.version
+	w.matchedVersions[keyspace.HashSessionID(w.sessionID)] = w.version
 	return nil
 }
