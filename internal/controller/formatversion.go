@@ -2,19 +2,7 @@ package controller
 
 import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
-
-// IsEncryptionEnabled reports whether merges may write format.EncryptedVersion. Any task may call it.
-func (a *Agent) IsEncryptionEnabled() bool {
-	return a.getMap().GetFormatVersion() >= format.EncryptedVersion
-}
-
-// IsMetadataEnabled reports whether commits may set metadata. Unlike the entry versions that peers announce, the map
-// is stored, so the answer does not change while a node is down. Any task may call it.
-func (a *Agent) IsMetadataEnabled() bool {
-	return a.getMap().GetFormatVersion() >= format.MetadataVersion
-}
 
 // IsCursorFormatEnabled reports whether every node supports clustermap.CursorFormatVersion. Any task may call it.
 func (a *Agent) IsCursorFormatEnabled() bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
@@ -89,8 +90,8 @@ type Settings struct {
 	MaxProposalCount int
 	// FragmentSize is the size of the log entries into which a larger commit is divided.
 	FragmentSize int
-	// MaxBucketFormatVersion, unless 0, is the version of an older binary that the simulation emulates.
-	MaxBucketFormatVersion uint32
+	// SupportedFormatVersion, unless 0, is the version of an older binary that a test emulates.
+	SupportedFormatVersion clusterformat.Version
 	// Layout divides the flushed data.
 	Layout tree.Layout
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
@@ -57,6 +58,7 @@ type Node struct {
 	trees      *tree.IndexStore
 	backlog    *backlog.TableStore
 	host       *replication.Host
+	formats    *clusterformat.Gate
 	partitions *partition.Manager
 	agent      *controller.Agent
 	readiness  readiness
@@ -136,7 +138,9 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	n.scheduler = pacing.NewScheduler(c.Runtime)
+	n.formats = clusterformat.NewGate(cmp.Or(c.SupportedFormatVersion, clusterformat.Newest), c.Runtime.Elapsed, c.Logger)
 	n.host, err = replication.NewHost(replication.Options{
+		Formats:   n.formats,
 		Scheduler: n.scheduler,
 		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger,
 		Registerer: c.Registerer, Signal: signal, DiskProof: diskProof,
@@ -186,8 +190,6 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		},
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		FragmentSize: c.FragmentSize, PinLimit: c.MemoryCacheSize / 7 * 4,
-		IsEncryptionEnabled: func() bool { return n.agent.IsEncryptionEnabled() },
-		IsMetadataEnabled:   func() bool { return n.agent.IsMetadataEnabled() },
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, ReadCachedCommits: n.diskCache.ReadForPeer, MeasureCPU: c.MeasureCPU,
@@ -198,7 +200,6 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: n.describeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
-		MaxBucketFormatVersion: c.MaxBucketFormatVersion,
 		GetCacheErasedUntil: func() time.Duration {
 			return min(n.diskCache.GetErasedUntil(), n.trees.GetErasedUntil())
 		},

@@ -5,15 +5,10 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// errMetadataDisabled is not UNAVAILABLE, which SDKs would retry on other replicas until their timeout.
-var errMetadataDisabled = backend.NewInvalidArgumentError(
-	"metadata is refused until every node has version 0.3.0 or later; upgrade or decommission the others")
 
 // These methods, and getHead, implement committedState.
 
@@ -63,10 +58,6 @@ func (p *partition) measureWriteAge(firstSendTime time.Time) (age, window time.D
 }
 
 func (p *partition) admitWrite(write queuedWrite, head format.Head, quorumFill float64) *pb.Error {
-	if write.GetMetadataSize() > 0 &&
-		(!p.manager.options.IsMetadataEnabled() || p.group.LacksEntryVersion(logentry.MetadataVersion)) {
-		return errMetadataDisabled
-	}
 	if err := p.checkIndexBudget(write.Write, head); err != nil {
 		return err
 	}

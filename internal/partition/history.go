@@ -12,8 +12,7 @@ func (m *Manager) ForcePartition(firstHash, generation uint64, forced replicatio
 	if p == nil || p.group.ID() != firstHash {
 		return
 	}
-	// The seal flushes the commits that now have one copy. It also moves the checkpoint beyond the Recovery entry,
-	// which a node of an older release cannot receive.
+	// The seal flushes the commits that now have one copy.
 	forced.Entries = [][]byte{
 		logentry.EncodeRecovery(generation, m.options.Runtime.Uint64()), logentry.AppendHeader(nil, logentry.Seal),
 	}

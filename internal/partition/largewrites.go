@@ -80,7 +80,7 @@ func (w *writer) deferWrite(write queuedWrite) bool {
 		w.largeWrites.addSuccessor(write)
 	case w.pageLoads.hasSession(write.key):
 		w.pageLoads.addSuccessor(write)
-	case len(write.Payload) > p.manager.options.FragmentSize && p.group.SupportsEntryVersion(logentry.FragmentVersion):
+	case len(write.Payload) > p.manager.options.FragmentSize:
 		w.largeWrites.addWrite(write)
 	default:
 		return false

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
@@ -28,8 +27,6 @@ type maintenance struct {
 	confirmedTime atomic.Int64
 	// manifestAppliedAt passes partition.manifestAppliedAt to those tasks.
 	manifestAppliedAt atomic.Int64
-	// supportsRelocations tells those tasks whether all members decode logentry.RelocationVersion.
-	supportsRelocations atomic.Bool
 	// isIndexFull passes partition.hasFullIndex to them.
 	isIndexFull atomic.Bool
 	// maintainer is nil until the maintenance has started.
@@ -75,9 +72,6 @@ func (t *maintenance) GetKeyAllocator() *tree.KeyAllocator { return t.keys }
 // GetConfirmedTime implements compaction.Partition.
 func (t *maintenance) GetConfirmedTime() time.Time { return time.UnixMicro(t.confirmedTime.Load()) }
 
-// SupportsRelocations implements compaction.Partition.
-func (t *maintenance) SupportsRelocations() bool { return t.supportsRelocations.Load() }
-
 // AcquireTree implements compaction.Partition.
 func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 	m := t.partition.manager
@@ -88,7 +82,6 @@ func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 		}
 		t.confirmedTime.Store(t.partition.group.GetConfirmedTime().UnixMicro())
 		t.manifestAppliedAt.Store(int64(t.partition.manifestAppliedAt))
-		t.supportsRelocations.Store(t.partition.group.SupportsEntryVersion(logentry.RelocationVersion))
 		t.isIndexFull.Store(t.partition.hasFullIndex())
 		t.partition.tree.Retain()
 		return t.partition.tree, nil

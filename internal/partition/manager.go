@@ -71,10 +71,6 @@ type Options struct {
 	MaxProposalCount int
 	// FragmentSize is the size of the entries into which a larger payload is divided.
 	FragmentSize int
-	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion.
-	IsEncryptionEnabled func() bool
-	// IsMetadataEnabled reports whether every node reads format.MetadataVersion and logentry.MetadataVersion.
-	IsMetadataEnabled func() bool
 }
 
 // Manager holds a node's partitions and implements backend.Backend.
@@ -152,8 +148,8 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		maintainerOptions: compaction.Options{
 			Scheduler: options.Scheduler,
 			Runtime:   options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
-			IsFlushLate: isFlushLate.Load, IsEncryptionEnabled: options.IsEncryptionEnabled,
-			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(),
+			IsFlushLate: isFlushLate.Load,
+			Limiter:     compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(),
 			Metrics: compaction.NewMetrics(options.Registerer),
 			Scrub: scrub.NewNode(scrub.Options{
 				Scheduler: options.Scheduler, Runtime: options.Runtime, Store: options.Store, Trees: options.Trees,

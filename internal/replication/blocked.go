@@ -65,7 +65,7 @@ func (g *Group) listBlockingVoters(index uint64) (voters []*rpb.Member) {
 		if voter.IsLearner || voter.ReplicaId == g.replicaID {
 			continue
 		}
-		if p := g.host.getMemberPeer(voter); !p.isLive(g.host.now) || !p.isFull() || p.isOldRelease {
+		if p := g.host.getMemberPeer(voter); !p.isLive(g.host.now) || !p.isFull() {
 			continue
 		}
 		matchIndexes := g.getMatchIndexes()

@@ -33,6 +33,7 @@ func TestLargestSnapshotsOfSeveralGroupsFitTheTransport(t *testing.T) {
 	}
 	defer log.Close()
 	h := &Host{options: Options{Runtime: runtime, Log: log, Network: network}, application: emptyApplication{}}
+	h.options.Formats = newFrameRecipient().options.Formats
 	recipient, data := &peer{}, make([]byte, MaxStateSize)
 	for range 10 {
 		h.enqueueMessage(recipient, &rpb.RaftMessage{Entries: []*rpb.Entry{{Data: data[:frameEntryLimit-1]}}}, true)

@@ -92,7 +92,6 @@ func (f *fixture) isDiskComplete() bool                       { return f.hasDisk
 func (f *fixture) isNodeRemoved(nodeID uint64) bool           { return nodeID == f.removedNodeID }
 func (f *fixture) NodeID() uint64                             { return f.replicaID }
 func (f *fixture) GetAddress(member *rpb.Member) string       { return fmt.Sprint("node-", member.NodeId) }
-func (f *fixture) HasOldReleasePeer() bool                    { return false }
 func (f *fixture) isFirstBoot() bool                          { return false }
 func (f *fixture) hasCurrentWitness() bool                    { return f.isWitnessVerified }
 func (f *fixture) Wake()                                      {}

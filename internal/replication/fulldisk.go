@@ -13,10 +13,8 @@ func (g *Group) hasSpaceFor(message *raftpb.Message) bool {
 }
 
 // mayUseReserve is false if message has a part of the backlog that further parts must follow. Elections and flushes
-// need the reserve, and a blocked leader drains without that part. A leader of release 0.3.0 needs its voters to try.
+// need the reserve, and a blocked leader drains without that part.
 func (g *Group) mayUseReserve(message *raftpb.Message) bool {
-	if message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit() || g.machine.GetBufferLimit() == 0 {
-		return true
-	}
-	return g.host.HasOldReleasePeer() && !findMember(g.knownMembership, g.replicaID).GetIsLearner()
+	return message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit() ||
+		g.machine.GetBufferLimit() == 0
 }

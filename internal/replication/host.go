@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -68,6 +69,7 @@ type Options struct {
 	Network    transport.Network
 	Scheduler  *pacing.Scheduler
 	Store      GuardedStore
+	Formats    *clusterformat.Gate
 	Address    string
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -91,10 +93,8 @@ type Host struct {
 	nodeID      uint64
 	clusterID   atomic.Uint64
 	isIdle      atomic.Bool
-	// oldPeerCount counts the peers with isOldRelease.
-	oldPeerCount atomic.Int32
-	witness      *witness
-	diskProof    *DiskProof
+	witness     *witness
+	diskProof   *DiskProof
 
 	inboxMutex sync.Mutex // guards inbox
 	inbox      []func()

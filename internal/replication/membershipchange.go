@@ -12,9 +12,6 @@ import (
 // The entry of a membership change carries the whole resulting membership, so that a checkpoint can hold a
 // membership newer than its index and replay can skip older changes.
 
-// jointEntryVersion is the entry version that added joint configurations.
-const jointEntryVersion = 5
-
 func isJoint(membership *rpb.Membership) bool { return membership.OutgoingReplicaId != 0 }
 
 // changeMember returns the members that result from one change.

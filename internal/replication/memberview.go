@@ -11,30 +11,11 @@ import (
 // maxClockLead exceeds the age of a live peer's last frame.
 const maxClockLead = time.Minute
 
-// memberView derives the group's time and entry version from the last frame of each member's node.
+// memberView derives the group's time from the last frame of each member's node.
 type memberView struct {
 	*replicaState
 	host  nodeView
 	clock interface{ Now() time.Time }
-}
-
-// SupportsEntryVersion reports whether the last frame from each member's node announced version.
-func (v *memberView) SupportsEntryVersion(version uint32) bool {
-	return !slices.ContainsFunc(v.membership.Members, func(member *rpb.Member) bool {
-		return member.NodeId != v.host.NodeID() && v.host.getMemberPeer(member).maxEntryVersion < version
-	})
-}
-
-// LacksEntryVersion reports whether the last frame from a member's node announced less than version. Unlike the
-// negation of SupportsEntryVersion, it ignores a node that has sent no frame.
-func (v *memberView) LacksEntryVersion(version uint32) bool {
-	return slices.ContainsFunc(v.membership.Members, func(member *rpb.Member) bool {
-		if member.NodeId == v.host.NodeID() {
-			return false
-		}
-		p := v.host.getMemberPeer(member)
-		return p.isOldRelease && p.maxEntryVersion < version
-	})
 }
 
 // Data expires when a commit time is old compared with a confirmed time. Two clocks must agree on each,

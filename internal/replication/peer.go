@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 )
@@ -54,10 +55,6 @@ type peer struct {
 	isIndexFull         bool
 	// wallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
 	wallTime int64
-	// maxEntryVersion is 0 for a binary that decodes only version 1, and before the first frame.
-	maxEntryVersion uint32
-	// isOldRelease is true if the last frame came from release 0.3.0 or earlier.
-	isOldRelease bool
 	// isChecked is true once the positions that the peer witnessed were compared with the local disk.
 	isChecked  bool
 	keepalives keepalives
@@ -173,7 +170,12 @@ func (h *Host) fillFrameHeader(p *peer, frame *rpb.Frame) {
 	frame.ProtocolVersion, frame.ClusterId = protocolVersion, h.ClusterID()
 	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = h.nodeID, p.nodeID, h.options.Address
 	frame.Position, frame.WallTime = h.getPosition(), h.options.Runtime.Now().UnixMicro()
-	frame.Token, frame.EchoedToken, frame.MaxEntryVersion = p.token, p.echoedToken, MaxEntryVersion
+	frame.Token, frame.EchoedToken = p.token, p.echoedToken
+	frame.FormatVersionLimit = uint32(h.options.Formats.GetSupportedVersion()) + 1
+}
+
+func getAnnouncedVersion(frame *rpb.Frame) clusterformat.Version {
+	return clusterformat.Version(max(frame.FormatVersionLimit, 1) - 1)
 }
 
 // getPosition returns the synced position of the local disk. Any task may call it.
@@ -219,7 +221,6 @@ func (h *Host) removePeerIfExpired(p *peer) bool {
 	if p.frame != nil || h.now-max(p.lastSend, p.liveUntil) < peerExpiry {
 		return false
 	}
-	h.setOldRelease(p, false)
 	if p.currentBoot != nil {
 		h.deletePeerBoot(p.nodeID)
 	}
@@ -268,6 +269,9 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		frame.Position == nil || h.removedNodeIDs[frame.FromNodeId] {
 		return
 	}
+	if h.options.Formats.AdmitPeer(frame.FromAddress, getAnnouncedVersion(frame)) != nil {
+		return // The sender never gets its token echoed, so it also ignores the content of this node's frames.
+	}
 	p := h.getPeer(frame.FromNodeId, frame.FromAddress)
 	p.recordPosition(frame.Position, frame.EchoedToken == p.token)
 	if frame.IsShutdown {
@@ -285,8 +289,6 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		p.address = strings.Clone(frame.FromAddress) // The copy does not retain the frame's buffer.
 	}
 	p.addressExpiry = h.now + getSilenceTimeout(true)
-	p.maxEntryVersion = frame.MaxEntryVersion
-	h.setOldRelease(p, frame.MaxEntryVersion < jointEntryVersion)
 	if p.echoedToken != frame.Token || frame.EchoedToken != p.token {
 		p.echoedToken = frame.Token
 		h.getFrame(p, true)

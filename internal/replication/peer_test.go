@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -30,12 +32,12 @@ func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {
 
 // The map has a moved node's old address until the controller has a quorum, which needs that node.
 func TestAddressInFramesOverridesOutdatedMap(t *testing.T) {
-	h := &Host{peers: map[uint64]*peer{}, nodeID: 1, options: Options{Runtime: sched.NewSystemRuntime()}}
+	h := newFrameRecipient()
 	p := h.getPeer(2, "old")
 	for range 2 {
 		h.handleFrame(&rpb.Frame{
 			ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: 1, FromAddress: "new",
-			Position: &rpb.Position{BootId: 7},
+			Position: &rpb.Position{BootId: 7}, FormatVersionLimit: 5,
 		})
 		if h.SetAddress(2, "old"); p.address != "new" {
 			t.Fatalf("the address is %q during the token exchange, expected that of the frame", p.address)
@@ -47,15 +49,25 @@ func TestAddressInFramesOverridesOutdatedMap(t *testing.T) {
 	}
 }
 
-func TestOldReleasePeerCountsUntilItsUpgrade(t *testing.T) {
-	h := &Host{peers: map[uint64]*peer{}, nodeID: 1, options: Options{Runtime: sched.NewSystemRuntime()}}
-	for _, version := range []uint32{4, 4, MaxEntryVersion, MaxEntryVersion, 0} {
-		h.handleFrame(&rpb.Frame{
-			ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: 1, MaxEntryVersion: version,
-			Position: &rpb.Position{BootId: 7},
-		})
-		if actual := h.HasOldReleasePeer(); actual != (version < MaxEntryVersion) {
-			t.Errorf("HasOldReleasePeer() = %t after a frame with entry version %d", actual, version)
+func newFrameRecipient() *Host {
+	runtime := sched.NewSystemRuntime()
+	formats := clusterformat.NewGate(clusterformat.Newest, runtime.Elapsed, slog.New(slog.DiscardHandler))
+	return &Host{peers: map[uint64]*peer{}, nodeID: 1, options: Options{Runtime: runtime, Formats: formats}}
+}
+
+// The releases 0.1 to 0.4.0 announce the limits 2 to 5.
+func TestFrameOfUnsupportedReleaseIsRefused(t *testing.T) {
+	for active, lowestAcceptedLimit := range map[clusterformat.Version]uint32{4: 5, 5: 6} {
+		for limit := range uint32(8) {
+			h := newFrameRecipient()
+			h.options.Formats.RaiseActiveVersion(active)
+			h.handleFrame(&rpb.Frame{
+				ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: 1, FormatVersionLimit: limit,
+				Position: &rpb.Position{BootId: 7},
+			})
+			if isAccepted := h.peers[2] != nil; isAccepted != (limit >= lowestAcceptedLimit) {
+				t.Errorf("isAccepted is %t for the limit %d at format version %d", isAccepted, limit, active)
+			}
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (g *Group) sendLoaded(message *raftpb.Message) {
 	} else {
 		p = g.election.contacts.find(wire.To)
 	}
-	if p == nil || !g.canDecode(p, message) {
+	if p == nil {
 		return
 	}
 	isResponse := message.GetType() == raftpb.MsgHeartbeatResp

@@ -313,7 +313,7 @@ func (r *reconfigurer) findOutgoingVoter() (outgoing *rpb.Member) {
 	return outgoing
 }
 
-// findSurplusVoter returns the voter to demote after a promotion without a joint configuration, or nil. It waits
+// findSurplusVoter returns the voter to demote in a group with more voters than its target, or nil. It waits
 // until the others have a current quorum.
 func (r *reconfigurer) findSurplusVoter() *rpb.Member {
 	surplus := r.findOutgoingVoter()
@@ -340,28 +340,10 @@ func (r *reconfigurer) tryPromote(learner *rpb.Member) bool {
 		r.group.proposeChange(raftpb.ConfChangeAddNode, learner)
 	case outgoing == nil || r.hasSilentVoterExcept(outgoing):
 		return false
-	case r.supportsJointConfiguration(outgoing):
-		r.group.proposeReplacement(learner, outgoing)
-	case r.isLive(outgoing):
-		r.group.proposeChange(raftpb.ConfChangeAddNode, learner)
-	case !r.hasCurrentQuorumWithout(outgoing):
-		return false // outgoing could reconnect and commit its own demotion, which would leave no quorum.
 	default:
-		// Four voters of which one is silent would need all three others.
-		r.group.proposeChange(raftpb.ConfChangeAddLearnerNode, outgoing)
+		r.group.proposeReplacement(learner, outgoing)
 	}
 	return true
-}
-
-// supportsJointConfiguration ignores outgoing if this process has never received a frame from its node.
-func (r *reconfigurer) supportsJointConfiguration(outgoing *rpb.Member) bool {
-	return !slices.ContainsFunc(r.membership.Members, func(member *rpb.Member) bool {
-		if member.ReplicaId == r.replicaID {
-			return false
-		}
-		p := r.host.getMemberPeer(member)
-		return p.maxEntryVersion < jointEntryVersion && (member != outgoing || p.bootID != 0)
-	})
 }
 
 // isPromotable reports whether the learner member should vote. One that is still loading does so only

@@ -13,7 +13,6 @@ func (f *fixture) proposeReplacement(incoming, outgoing *rpb.Member) {
 	f.calls = append(f.calls, fmt.Sprint(incoming.NodeId, " replaces ", outgoing.NodeId))
 }
 
-// The peers of the fixture announce no support for joint configurations.
 func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	f, followers := newLeaderTracker(t)
 	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
@@ -28,9 +27,9 @@ func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	f.requireCalls(t)
 	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
 	r.reconcileMembership()
-	f.requireCalls(t, "ConfChangeAddNode 4")
+	f.requireCalls(t, "4 replaces 3")
 
-	// The voter 3 stays while the others would have no current quorum.
+	// A log of an earlier release can end with four voters. Voter 3 stays while the others would have no current quorum.
 	added.IsLearner = false
 	followers.getFollower(2).isCurrent = false
 	followers.getFollower(4).isCurrent = false
@@ -56,9 +55,6 @@ func TestLearnerReplacesDeadVoterBeforeHealthyOne(t *testing.T) {
 	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
 	f.addMember(4).IsLearner = true
 	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
-	for _, p := range f.peers {
-		p.maxEntryVersion = MaxEntryVersion
-	}
 	r.reconcileMembership()
 	f.requireCalls(t, "4 replaces 3")
 	f.peers[2].isConnected = false
@@ -69,7 +65,6 @@ func TestLearnerReplacesDeadVoterBeforeHealthyOne(t *testing.T) {
 	f.requireCalls(t, "4 replaces 2")
 }
 
-// A node of release 0.3.0 never reports that it may fork.
 func TestVoterIsMissingOnlyAfterRepeatedReports(t *testing.T) {
 	f, followers := newLeaderTracker(t)
 	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
@@ -110,32 +105,17 @@ func TestTransferWaitsUntilVoterKnowsTheMembership(t *testing.T) {
 
 // The outgoing voter 3 can reconnect and commit its own demotion. The voters 1 and 2 must then be a quorum.
 func TestSilentVoterIsReplacedOnlyWhileOtherVotersRespond(t *testing.T) {
-	for name, test := range map[string]struct {
-		entryVersion      uint32
-		isVoter2Connected bool
-		expectedCall      string
-	}{
-		"demotion, voter 2 is silent":            {0, false, "ConfChangeAddLearnerNode 3"},
-		"demotion, voter 2 is not current":       {0, true, "ConfChangeAddLearnerNode 3"},
-		"joint configuration, voter 2 is silent": {MaxEntryVersion, false, "4 replaces 3"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f, followers := newLeaderTracker(t)
-			r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
-			f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
-			f.addMember(4).IsLearner = true
-			*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
-			for _, p := range f.peers {
-				p.maxEntryVersion = test.entryVersion
-			}
-			f.peers[3].isConnected, followers.getFollower(3).isCurrent = false, false
-			f.peers[2].isConnected, followers.getFollower(2).isCurrent = test.isVoter2Connected, false
-			r.reconcileMembership()
-			f.requireCalls(t)
+	f, followers := newLeaderTracker(t)
+	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
+	f.addMember(4).IsLearner = true
+	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
+	f.peers[3].isConnected, followers.getFollower(3).isCurrent = false, false
+	f.peers[2].isConnected, followers.getFollower(2).isCurrent = false, false
+	r.reconcileMembership()
+	f.requireCalls(t)
 
-			f.peers[2].isConnected, followers.getFollower(2).isCurrent = true, true
-			r.reconcileMembership()
-			f.requireCalls(t, test.expectedCall)
-		})
-	}
+	f.peers[2].isConnected, followers.getFollower(2).isCurrent = true, true
+	r.reconcileMembership()
+	f.requireCalls(t, "4 replaces 3")
 }

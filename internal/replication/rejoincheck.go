@@ -125,10 +125,6 @@ func (c *rejoinCheck) listAwaitedVoters() (addresses, nodeIDs []string) {
 // describeWait explains why the replica does not take part in its group, or returns "".
 func (c *rejoinCheck) describeWait() string {
 	if addresses, arguments := c.listAwaitedVoters(); len(addresses) > 0 {
-		// A node of release 0.3.0 would not tell this one of the loss.
-		if own := findMember(c.knownMembership, c.replicaID); own != nil && c.host.HasOldReleasePeer() {
-			arguments = append(arguments, "--endpoints", c.host.GetAddress(own))
-		}
 		return fmt.Sprintf("needs the log of %s; if that is lost, run qcommit recover %s",
 			strings.Join(addresses, " and "), strings.Join(arguments, " "))
 	}

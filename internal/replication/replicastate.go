@@ -38,7 +38,6 @@ type nodeView interface {
 	NodeID() uint64
 	GetAddress(member *rpb.Member) string
 	hasCurrentWitness() bool
-	HasOldReleasePeer() bool
 	isFirstBoot() bool
 	isDiskComplete() bool
 	isNodeRemoved(nodeID uint64) bool

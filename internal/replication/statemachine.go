@@ -19,7 +19,6 @@ type StateMachine interface {
 
 	EntryBuffer
 	StateLoader
-	EntryVersions
 }
 
 // EntryBuffer describes how a StateMachine's entries fill the node's buffer.
@@ -45,24 +44,14 @@ type StateLoader interface {
 	SkipReplay() (appliedIndex uint64, err error)
 }
 
-// EntryVersions tells which nodes can decode a StateMachine's entries and checkpoints.
-type EntryVersions interface {
-	// GetEntryVersion returns the format version of an entry. data is not empty.
-	GetEntryVersion(data []byte) uint32
-	// GetCheckpointVersion returns the entry version that a node must decode to restore the checkpoint.
-	GetCheckpointVersion() uint32
-}
-
 // SmallState is embedded by a StateMachine whose checkpoint is its whole state: it has no buffer,
-// nothing to load, no forks and one entry version.
+// nothing to load and no forks.
 type SmallState struct{}
 
-func (SmallState) IsDrained() bool               { return false }
-func (SmallState) MayFork(uint64) bool           { return false }
-func (SmallState) MayApply() bool                { return true }
-func (SmallState) GetBufferLimit() int64         { return 0 }
-func (SmallState) SetBlocked(bool)               {}
-func (SmallState) IsLoading() bool               { return false }
-func (SmallState) SkipReplay() (uint64, error)   { return 0, nil }
-func (SmallState) GetEntryVersion([]byte) uint32 { return 1 }
-func (SmallState) GetCheckpointVersion() uint32  { return 1 }
+func (SmallState) IsDrained() bool             { return false }
+func (SmallState) MayFork(uint64) bool         { return false }
+func (SmallState) MayApply() bool              { return true }
+func (SmallState) GetBufferLimit() int64       { return 0 }
+func (SmallState) SetBlocked(bool)             {}
+func (SmallState) IsLoading() bool             { return false }
+func (SmallState) SkipReplay() (uint64, error) { return 0, nil }

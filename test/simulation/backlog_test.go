@@ -254,7 +254,6 @@ func (s *scenario) requireBufferFull() {
 
 func TestBufferLimitChangesDuringOutage(t *testing.T) {
 	runScenario(t, func(s *settings) { useBacklog(s); s.BufferLimit = 256 << 10 }, func(s *scenario) {
-		s.upgradeAllNodes()
 		s.store.outageCount++
 		s.requireBufferFull()
 		// The change takes effect, but reports that the bucket lacks its copy.

@@ -38,23 +38,6 @@ func (s *scenario) requireDrainAfter(restartVoter func()) {
 	s.readAllSessions()
 }
 
-func TestBacklogDrainsBesideFullVoterOfOldRelease(t *testing.T) {
-	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		s.exceedVoterCapacity()
-		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
-			if route.from == s.c.address {
-				frame.MaxEntryVersion = 4 // That of release 0.3.0.
-			}
-			return true
-		}
-		restartB := s.b.holdDown(false)
-		s.store.outageCount--
-		s.requireDrainAfter(restartB)
-		s.network.filterFrame = nil
-	})
-}
-
 // exceedQuorumCapacity requires a filter that drops all entries. It leaves s.a with writes for which fullVoters have no
 // space, and stops s.b.
 func (g *groupScenario) exceedQuorumCapacity(fullVoters ...*machine) (restartB, freeDisks func()) {

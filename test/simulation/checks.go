@@ -115,8 +115,7 @@ func (sim *simulatedCluster) recordExport() map[marker]bool {
 func (sim *simulatedCluster) checkStatus() error {
 	m := drawElement(sim.random, sim.getMembers()...)
 	status, err := sim.getStatus(m)
-	isHealthy := status.GetIsHealthy() || sim.isOnlyOutdated(status)
-	if err == nil && (!isHealthy || status.Total.GetBufferedBytes() > 0) {
+	if err == nil && (!status.GetIsHealthy() || status.Total.GetBufferedBytes() > 0) {
 		return fmt.Errorf("problems %v, %d buffered bytes", status.Problems, status.Total.GetBufferedBytes())
 	}
 	return err

@@ -33,16 +33,6 @@ func (s *scenario) requireVersion(submitted *attempt) uint64 {
 	return response.GetCommit().GetVersion()
 }
 
-// requireLargeCommit commits to the first session, and checks whether that used fragments.
-func (s *scenario) requireLargeCommit(expectsFragments bool) {
-	previousCount := s.eventCounts[fragmentedCommitEvent]
-	s.timeout = 10 * time.Second
-	s.requireWrite(s.newLargeAppend(s.sessions[0].id))
-	if hasFragments := s.eventCounts[fragmentedCommitEvent] > previousCount; hasFragments != expectsFragments {
-		s.fail("the use of fragments is %t, expected %t", hasFragments, expectsFragments)
-	}
-}
-
 func (s *scenario) restartWithBinary(m *machine, isOld bool) {
 	release := m.holdDown(false)
 	m.hasOldBinary = isOld
@@ -61,6 +51,9 @@ func TestOnlyOtherSessionsOvertakeLargeCommit(t *testing.T) {
 		if other >= large || large >= successor || successor >= secondLarge {
 			s.fail("the versions are %d, %d, %d and, in another session, %d; expected the last to be the lowest and "+
 				"the others to ascend", large, successor, secondLarge, other)
+		}
+		if s.eventCounts[fragmentedCommitEvent] == 0 {
+			s.fail("no commit was replicated in fragments")
 		}
 		s.probeEveryNode()
 	})
@@ -94,43 +87,4 @@ func TestLargeCommitOfFailedLeaderIsAtomicAndRetriedOnce(t *testing.T) {
 			release()
 		}
 	})
-}
-
-func TestFragmentsRequireEveryReplicaToBeUpgraded(t *testing.T) {
-	runScenario(t, func(s *settings) {
-		useSmallFragments(s)
-		s.oldBinaryProbability = 1
-	}, func(s *scenario) {
-		for _, upgraded := range s.machines {
-			s.requireLargeCommit(false)
-			s.restartWithBinary(upgraded, false)
-			s.sleep(2 * time.Second)
-			s.assignRoles()
-		}
-		s.requireLargeCommit(true)
-	})
-}
-
-func TestDowngradedReplicaCatchesUpWithoutFragments(t *testing.T) {
-	runScenario(t, useSmallFragments, func(s *scenario) {
-		release := s.c.holdDown(false)
-		s.requireLargeCommit(true)
-		s.c.hasOldBinary = true
-		release()
-		s.sleep(3 * time.Second)
-		s.requireFlush()
-		s.assignRoles()
-		s.requireLargeCommit(false)
-	})
-}
-
-// upgradeAllNodes precedes a change of the limits, which an older binary does not know.
-func (s *scenario) upgradeAllNodes() {
-	for _, m := range s.machines {
-		if m.hasOldBinary {
-			s.restartWithBinary(m, false)
-			s.sleep(5 * time.Second)
-			s.assignRoles()
-		}
-	}
 }

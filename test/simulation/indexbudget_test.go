@@ -77,7 +77,6 @@ func (s *scenario) storeLargeIndex() int64 {
 
 func TestIndexLimitChangesWithoutRestart(t *testing.T) {
 	runScenario(t, useGrowingIndex, func(s *scenario) {
-		s.upgradeAllNodes()
 		setLimit := func(limit int64) {
 			s.requireSuccess(s.changeSettings(s.a, func(values *clustersettings.Values) { values.IndexLimit = limit }))
 			s.sleep(3 * time.Second) // Every node applies the revision.

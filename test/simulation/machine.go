@@ -83,18 +83,15 @@ type machine struct {
 	fencedExitCount int
 	// expectedRefusal, unless nil, is an error with which the node may exit. exitError is that of its last exit.
 	expectedRefusal, exitError error
-	// hasOldBinary applies to the next process. oldTokens holds the tokens that such processes have issued.
+	// hasOldBinary applies to the next process.
 	hasOldBinary bool
-	oldTokens    map[uint64]bool
-	// hasSentJointEntry forces an upgrade at the next start, because an older binary would then be a downgrade.
-	hasSentJointEntry bool
 }
 
 func (sim *simulatedCluster) newMachine(address string) *machine {
 	return &machine{
 		sim: sim, address: address, disk: sim.newDisk(), isDiskNew: true,
 		recorder:     &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
-		hasOldBinary: sim.random.drawChance(sim.settings.oldBinaryProbability), oldTokens: map[uint64]bool{},
+		hasOldBinary: sim.random.drawChance(sim.settings.oldBinaryProbability),
 	}
 }
 
@@ -142,7 +139,8 @@ func (m *machine) startProcess() {
 	if m.flags != nil {
 		config.Values = *m.flags
 	}
-	m.emulateEntryVersion(&config)
+	m.selectBinary(&config)
+	config.Network = fragmentCounter{config.Network, m.sim}
 	for _, seed := range sim.getMembers() {
 		config.Seeds = append(config.Seeds, seed.address)
 	}

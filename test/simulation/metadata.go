@@ -8,11 +8,10 @@ import (
 	"github.com/qcommit/qcommit/internal/devtools/history"
 )
 
-// selectMetadata has its own generator, so that the other settings of a seed do not depend on it. A cluster with an
-// old binary refuses metadata.
+// selectMetadata has its own generator, so that the other settings of a seed do not depend on it.
 func selectMetadata(s *settings, seed uint64) {
 	random := generator{rand.New(rand.NewPCG(seed, 2))}
-	s.usesMetadata = s.oldBinaryProbability == 0 && random.drawChance(0.5)
+	s.usesMetadata = random.drawChance(0.5)
 }
 
 // drawMetadata returns a value with a marker. Only the server requires JSON, and the simulation bypasses that.

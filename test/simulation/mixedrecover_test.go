@@ -26,25 +26,6 @@ func (s *scenario) answerAsOldRelease() {
 
 func useOldBinaries(s *settings) { s.oldBinaryProbability, s.upgradeProbability = 1, 0 }
 
-func TestRecoverEndsWaitOfUpgradedNodeBesideOldRelease(t *testing.T) {
-	runScenario(t, useOldBinaries, func(s *scenario) {
-		s.waitForInitialSplits()
-		s.commitToAllSessions()
-		s.c.removePermanently()
-		s.b.hasOldBinary = false
-		s.b.holdDown(true)()
-		s.requireWaitFor(s.c)
-		if reason := s.b.getReplica(0).GetStatus().WaitReason; !strings.HasSuffix(reason, "--endpoints "+s.b.address) {
-			s.fail("%s waits because %q, expected a command with its address", s.b.address, reason)
-		}
-		s.answerAsOldRelease()
-		s.requireSuccess(s.declareLost(s.b, s.c.lastNodeID))
-		s.store.intercept = nil
-		s.commitToAllSessions()
-		s.addMachine()
-	})
-}
-
 func TestRecoverRefusesOldReleaseThatMayBeNamed(t *testing.T) {
 	const refusal = "an older release answers through the store"
 	runScenario(t, useOldBinaries, func(s *scenario) {

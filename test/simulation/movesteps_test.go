@@ -124,17 +124,12 @@ func TestMoveSurvivesOutageOfOldAndNewReplica(t *testing.T) {
 }
 
 func TestReplacementSurvivesCrashOfNewReplica(t *testing.T) {
-	for _, hasOldBinary := range []bool{false, true} {
-		t.Run(fmt.Sprint("hasOldBinary=", hasOldBinary), func(t *testing.T) {
-			runAtMoveSteps(t, func(s *moveScenario) {
-				s.crashAtStep(func() []*machine {
-					s.c.hasOldBinary, s.settings.upgradeProbability = hasOldBinary, 0
-					s.c.replaceDisk(s.newDisk())
-					return []*machine{s.c}
-				})
-			})
+	runAtMoveSteps(t, func(s *moveScenario) {
+		s.crashAtStep(func() []*machine {
+			s.c.replaceDisk(s.newDisk())
+			return []*machine{s.c}
 		})
-	}
+	})
 }
 
 func TestMoveKeepsHealthyVoterWhileAnotherIsDown(t *testing.T) {

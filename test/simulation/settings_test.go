@@ -29,12 +29,6 @@ func TestShorterEraseDeadlineAppliesToEarlierDeletesWithoutRestart(t *testing.T)
 		s.readAllSessions()
 		s.deleteSession(0)
 		s.requireFlush()
-		// An older binary has no cluster settings, so the upgrade precedes the change.
-		for _, m := range s.machines {
-			if m.hasOldBinary {
-				s.restartWithBinary(m, false)
-			}
-		}
 		s.sleep(2 * time.Minute) // All timers have been set for the long deadline.
 		useShortErasure(&s.settings)
 		err := s.changeSettings(s.b, func(values *clustersettings.Values) { *values = s.settings.Values })

@@ -1100,8 +1100,8 @@ type Frame struct {
 	IsIdle bool `protobuf:"varint,15,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	// The sender's wall clock, in microseconds since the Unix epoch.
 	WallTime int64 `protobuf:"fixed64,16,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	// The newest format of log entries that the sender decodes. 0 means 1.
-	MaxEntryVersion uint32 `protobuf:"varint,20,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
+	// The lowest clusterformat.Version that is too new for the sender.
+	FormatVersionLimit uint32 `protobuf:"varint,20,opt,name=format_version_limit,json=formatVersionLimit,proto3" json:"format_version_limit,omitempty"`
 	// The sender leads a group of the recipient, and sends its next frame within the keepalive interval.
 	SendsKeepalives bool `protobuf:"varint,17,opt,name=sends_keepalives,json=sendsKeepalives,proto3" json:"sends_keepalives,omitempty"`
 	// The sender's monotonic clock in microseconds if it requests an echo, or 0.
@@ -1262,9 +1262,9 @@ func (x *Frame) GetWallTime() int64 {
 	return 0
 }
 
-func (x *Frame) GetMaxEntryVersion() uint32 {
+func (x *Frame) GetFormatVersionLimit() uint32 {
 	if x != nil {
-		return x.MaxEntryVersion
+		return x.FormatVersionLimit
 	}
 	return 0
 }
@@ -1423,7 +1423,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
 	"\bmay_fork\x18R \x01(\bR\amayForkB\b\n" +
-	"\x06_round\"\xaa\a\n" +
+	"\x06_round\"\xb0\a\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1446,8 +1446,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\vis_degraded\x18\x0e \x01(\bR\n" +
 	"isDegraded\x12\x17\n" +
 	"\ais_idle\x18\x0f \x01(\bR\x06isIdle\x12\x1b\n" +
-	"\twall_time\x18\x10 \x01(\x10R\bwallTime\x12*\n" +
-	"\x11max_entry_version\x18\x14 \x01(\rR\x0fmaxEntryVersion\x12)\n" +
+	"\twall_time\x18\x10 \x01(\x10R\bwallTime\x120\n" +
+	"\x14format_version_limit\x18\x14 \x01(\rR\x12formatVersionLimit\x12)\n" +
 	"\x10sends_keepalives\x18\x11 \x01(\bR\x0fsendsKeepalives\x12\x1d\n" +
 	"\n" +
 	"probe_time\x18\x12 \x01(\x03R\tprobeTime\x12*\n" +

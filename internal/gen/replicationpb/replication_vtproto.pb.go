@@ -381,7 +381,7 @@ func (m *Frame) CloneVT() *Frame {
 	r.IsDegraded = m.IsDegraded
 	r.IsIdle = m.IsIdle
 	r.WallTime = m.WallTime
-	r.MaxEntryVersion = m.MaxEntryVersion
+	r.FormatVersionLimit = m.FormatVersionLimit
 	r.SendsKeepalives = m.SendsKeepalives
 	r.ProbeTime = m.ProbeTime
 	r.EchoedProbeTime = m.EchoedProbeTime
@@ -1427,8 +1427,8 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.MaxEntryVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryVersion))
+	if m.FormatVersionLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersionLimit))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2035,8 +2035,8 @@ func (m *Frame) SizeVT() (n int) {
 	if m.EchoedProbeTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedProbeTime))
 	}
-	if m.MaxEntryVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEntryVersion))
+	if m.FormatVersionLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatVersionLimit))
 	}
 	if m.IsIndexFull {
 		n += 3
@@ -4607,9 +4607,9 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			}
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersionLimit", wireType)
 			}
-			m.MaxEntryVersion = 0
+			m.FormatVersionLimit = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4619,7 +4619,7 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				m.FormatVersionLimit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7274,9 +7274,9 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersionLimit", wireType)
 			}
-			m.MaxEntryVersion = 0
+			m.FormatVersionLimit = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7286,7 +7286,7 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				m.FormatVersionLimit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -210,7 +210,6 @@ func serve(
 ) error {
 	agent := running.Agent()
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
-	options.HasOldReleasePeer = running.Host().HasOldReleasePeer
 	options.IsCursorFormatEnabled = agent.IsCursorFormatEnabled
 	options.MayHaveFirstReleaseNode = agent.MayHaveFirstReleaseNode
 	options.Leaderships = running.Leaderships()

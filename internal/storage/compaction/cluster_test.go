@@ -60,8 +60,8 @@ func (c *testCluster) getOptions() Options {
 			Scheduler: pacing.NewScheduler(c.Runtime),
 			Runtime:   c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
 		}),
-		IsFlushLate:         func() bool { return c.isFlushLate },
-		IsEncryptionEnabled: func() bool { return !c.hasOldNodes },
+		IsFlushLate:     func() bool { return c.isFlushLate },
+		writesPlainRuns: &c.hasOldNodes,
 	}
 }
 

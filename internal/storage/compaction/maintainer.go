@@ -50,8 +50,6 @@ type Partition interface {
 	GetKeyAllocator() *tree.KeyAllocator
 	// GetConfirmedTime returns a wall time that two replicas had reached at the last AcquireTree.
 	GetConfirmedTime() time.Time
-	// SupportsRelocations reports whether every replica could apply Edit.Relocations at the last AcquireTree.
-	SupportsRelocations() bool
 	// CommitEdit returns when AcquireTree reflects edit. After an error, edit may still be applied.
 	CommitEdit(ctx context.Context, edit *formatpb.Edit) error
 	// ConfirmPublication reads the bucket. It returns nil if the newest manifest there is the partition's
@@ -92,8 +90,8 @@ type Options struct {
 	Metrics                    *Metrics
 	// IsFlushLate reports whether the node's flushes need the store's bandwidth. Any task may call it.
 	IsFlushLate func() bool
-	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion. Any task may call it.
-	IsEncryptionEnabled func() bool
+	// writesPlainRuns lets a test create the data that the merges of the first release have stored.
+	writesPlainRuns *bool
 	// IsIndexFull, unless nil, reports whether the index of a voter has reached its limit. Any task may call it.
 	IsIndexFull func() bool
 
@@ -239,7 +237,7 @@ func (m *Maintainer) observeRemovals(manifest *format.Manifest, now time.Duratio
 }
 
 func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
-	return format.HasSegments(manifest) || m.options.IsEncryptionEnabled()
+	return format.HasSegments(manifest) || m.options.writesPlainRuns == nil || !*m.options.writesPlainRuns
 }
 
 // choosePlan starts an erasure at the end of its oldest removal's batch stage.
@@ -257,7 +255,7 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 		isFlushLate: m.options.IsFlushLate(),
 	}
 	if !m.usesEncryption(manifest) {
-		policy.fullRunWeight = math.MaxInt64 // A node that reads only version 1 would merge partly purged runs.
+		policy.fullRunWeight = math.MaxInt64 // That release purges no run.
 	}
 	isIdle := now-m.lastFlushAt >= idleTimeout
 	merge, hasMerge := policy.planCompaction(manifest.Runs, isIdle)

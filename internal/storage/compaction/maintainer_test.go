@@ -133,8 +133,6 @@ type stalePartition struct {
 	keys    *tree.KeyAllocator
 }
 
-func (stalePartition) SupportsRelocations() bool { return false }
-
 func (p stalePartition) AcquireTree(context.Context) (*tree.Tree, error) {
 	p.current.Retain()
 	return p.current, nil

@@ -75,7 +75,7 @@ func (m *Maintainer) isExpiryTooLate(manifest *format.Manifest) bool {
 // Such sections were flushed with other settings or by an older binary, or restarts have reset their age.
 func (m *Maintainer) relocateSections(ctx context.Context, current *tree.Tree) error {
 	manifest := current.Manifest()
-	if !m.isExpiryTooLate(manifest) || !hasDeletedSessionIDs(manifest) || !m.partition.SupportsRelocations() {
+	if !m.isExpiryTooLate(manifest) || !hasDeletedSessionIDs(manifest) {
 		return nil
 	}
 	var indexes []int

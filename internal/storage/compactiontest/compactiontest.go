@@ -31,7 +31,7 @@ func RunMaintainersWithDeadline(c *treetest.Cluster, deadlineCount int, deadline
 			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: logger,
 			Scheduler: pacing.NewScheduler(c.Runtime),
 		}),
-		IsFlushLate: func() bool { return false }, IsEncryptionEnabled: func() bool { return true },
+		IsFlushLate: func() bool { return false },
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	maintainers := sched.NewGroup(c.Runtime, 0)

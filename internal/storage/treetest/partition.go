@@ -39,9 +39,6 @@ func (p *Partition) StartTerm() {
 // GetConfirmedTime returns the time of the only clock.
 func (p *Partition) GetConfirmedTime() time.Time { return p.cluster.Runtime.Now() }
 
-// SupportsRelocations returns true.
-func (*Partition) SupportsRelocations() bool { return true }
-
 // GetKeyAllocator returns the allocator of the current term.
 func (p *Partition) GetKeyAllocator() *tree.KeyAllocator {
 	return p.keys
