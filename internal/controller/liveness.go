@@ -199,7 +199,7 @@ func (l *leader) sendJoinRequests(now time.Duration) {
 	for _, node := range l.clusterMap.Nodes {
 		isExpected := clustermap.OccupiesAddress(node) || node.State == controllerpb.NodeState_LOST
 		if isExpected && l.observations.reports[node.Id] == nil {
-			l.endpoint.Send(node.Address, channel.NewJoinRequest(l.getClusterID()))
+			l.endpoint.Send(node.Address, channel.NewJoinRequest(0, l.getClusterID()))
 		}
 	}
 }

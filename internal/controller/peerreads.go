@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
@@ -57,9 +58,10 @@ func (a *Agent) callPeers(ctx context.Context, hashRange keyspace.Range, request
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result, calls := sched.NewFuture[*message](a.options.Runtime), sched.NewGroup(a.options.Runtime, 0)
-	for _, address := range a.findPeerAddresses(hashRange) {
+	for _, peer := range a.findPeers(hashRange) {
 		calls.Go(func() error {
-			response, err := a.endpoint.Call(ctx, address, request, peerReadTimeout)
+			response, err := a.endpoint.Call(ctx, peer.Address, &message{ToNodeId: peer.Id, Content: request.Content},
+				peerReadTimeout)
 			if err == nil {
 				result.Set(response, nil)
 				cancel()
@@ -74,8 +76,8 @@ func (a *Agent) callPeers(ctx context.Context, hashRange keyspace.Range, request
 	return result.Wait(ctx, 0)
 }
 
-// findPeerAddresses returns the other members of the local groups that overlap hashRange.
-func (a *Agent) findPeerAddresses(hashRange keyspace.Range) (addresses []string) {
+// findPeers returns the other members of the local groups that overlap hashRange.
+func (a *Agent) findPeers(hashRange keyspace.Range) (peers []*clustermap.Node) {
 	current := a.view.Load()
 	for _, group := range current.localGroups {
 		if group.FirstHash == GroupID || !keyspace.GetRange(group).OverlapsRange(hashRange) {
@@ -83,12 +85,13 @@ func (a *Agent) findPeerAddresses(hashRange keyspace.Range) (addresses []string)
 		}
 		for _, member := range group.Membership.GetMembers() {
 			address := current.clusterMap.GetMemberAddress(member)
-			if address != a.options.Address && !slices.Contains(addresses, address) {
-				addresses = append(addresses, address)
+			isListed := func(peer *clustermap.Node) bool { return peer.Id == member.NodeId }
+			if address != a.options.Address && !slices.ContainsFunc(peers, isListed) {
+				peers = append(peers, &clustermap.Node{Id: member.NodeId, Address: address})
 			}
 		}
 	}
-	return addresses
+	return peers
 }
 
 // handlePeerRead reads the disk in another task. The sender repeats a request that it drops.

@@ -262,7 +262,7 @@ func (i *initialization) sendJoinRequests(ctx context.Context, clusterID uint64)
 	return sched.RunConcurrently(runtime, channel.MaxCallConcurrency, len(i.nodes), func(index int) error {
 		node := i.nodes[index]
 		for deadline := runtime.Elapsed() + i.timeout; runtime.Elapsed() < deadline; {
-			i.Endpoint.Send(node.Address, channel.NewJoinRequest(clusterID))
+			i.Endpoint.Send(node.Address, channel.NewJoinRequest(node.Id, clusterID))
 			if err := sched.Sleep(ctx, runtime, joinPollInterval); err != nil {
 				return err
 			}

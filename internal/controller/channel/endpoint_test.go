@@ -62,7 +62,7 @@ func TestInboxAcceptsOnlyRequestsForThisNodeAndCluster(t *testing.T) {
 		"this node":                    {7, 7, NewProbe(2, ""), true},
 		"other node":                   {7, 7, NewProbe(3, ""), false},
 		"probe before joining":         {0, 7, NewProbe(0, ""), true},
-		"join request":                 {7, 0, NewJoinRequest(7), true},
+		"join request":                 {7, 0, NewJoinRequest(0, 7), true},
 		"other request before joining": {7, 0, &Message{}, false},
 	} {
 		_, sender, recipient := connectEndpoints(test.senderClusterID, test.recipientClusterID)

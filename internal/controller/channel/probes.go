@@ -29,10 +29,11 @@ func NewProbe(nodeID uint64, storeKey string) *Message {
 	}
 }
 
-// NewJoinRequest returns a message that asks a node without a cluster to join clusterID.
-func NewJoinRequest(clusterID uint64) *Message {
+// NewJoinRequest returns a message that asks the node with nodeID, or any node if that is 0, to join clusterID.
+func NewJoinRequest(nodeID, clusterID uint64) *Message {
 	return &Message{
-		Content: &controllerpb.ControlMessage_Invitation{Invitation: &controllerpb.Invitation{ClusterId: clusterID}},
+		ToNodeId: nodeID,
+		Content:  &controllerpb.ControlMessage_Invitation{Invitation: &controllerpb.Invitation{ClusterId: clusterID}},
 	}
 }
 

@@ -8,21 +8,30 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"time"
 )
 
-// The dialing node sends peerMagic, performs the TLS handshake if configured, and sends one byte each
-// for the protocol version and the channel. The accepting node answers with that version. From version
-// 2 on, each then adds its instance ID in 8 bytes.
+// The dialing node sends peerMagic, performs the TLS handshake if configured, and starts this exchange:
+//
+//	dialing node:   | version: 1 | channel: 1 | instance ID: 8 |
+//	accepting node: | version: 1 | instance ID: 8 | length: 2 | advertised address |
+//	dialing node:   | length: 2 | dialed address |
+//
+// Equal addresses prove that the dialed name has led to the right node. Release 0.4.0 refuses any other version and
+// knows no addresses. Its instance IDs are odd, so later releases use even ones, and omit the addresses for an odd one.
 const (
 	// peerMagic starts with a byte that starts neither HTTP nor TLS.
-	peerMagic       = "\xc7QCP"
-	protocolVersion = 2
-	// oneWayProtocolVersion carries messages only from the dialing node.
-	oneWayProtocolVersion = 1
-	handshakeTimeout      = 2 * time.Second
+	peerMagic        = "\xc7QCP"
+	protocolVersion  = 2
+	handshakeTimeout = 2 * time.Second
 )
+
+func generateInstanceID() uint64 { return rand.Uint64()<<2 | 2 }
+
+// hasIdentity reports whether the peer takes part in the exchange of addresses.
+func (l *link) hasIdentity() bool { return l.key.instanceID%2 == 0 }
 
 func requireClientCertificate(config *tls.Config) *tls.Config {
 	config = config.Clone()
@@ -33,7 +42,7 @@ func requireClientCertificate(config *tls.Config) *tls.Config {
 	return config
 }
 
-func (l *link) sendHandshake(address string, version byte) error {
+func (l *link) sendHandshake(address string) error {
 	connection := l.connection
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
@@ -50,17 +59,23 @@ func (l *link) sendHandshake(address string, version byte) error {
 			return err
 		}
 	}
-	if _, err := connection.Write(l.appendInstanceID([]byte{version, byte(l.key.channel)}, version)); err != nil {
+	if _, err := connection.Write(l.appendInstanceID(protocolVersion, byte(l.key.channel))); err != nil {
 		return err
 	}
 	var reply [1]byte
 	if _, err := io.ReadFull(connection, reply[:]); err != nil {
 		return err
 	}
-	if reply[0] != version {
+	if reply[0] != protocolVersion {
 		return newVersionError(reply[0])
 	}
-	return cmp.Or(l.readInstanceID(version), connection.SetDeadline(time.Time{}))
+	err := l.readInstanceID()
+	if err == nil && l.hasIdentity() {
+		if err = l.compareAddress(address); err == nil {
+			_, err = connection.Write(appendAddress(nil, address))
+		}
+	}
+	return cmp.Or(err, connection.SetDeadline(time.Time{}))
 }
 
 // receiveHandshake is the counterpart of sendHandshake.
@@ -89,36 +104,53 @@ func (l *link) receiveHandshake() error {
 	if _, err := io.ReadFull(connection, request[:]); err != nil {
 		return err
 	}
-	version := request[0]
 	l.key.channel = Channel(request[1])
-	if version < oneWayProtocolVersion || version > protocolVersion {
-		return newVersionError(version)
+	if request[0] != protocolVersion {
+		return newVersionError(request[0])
 	}
 	if l.key.channel >= ChannelCount {
 		return fmt.Errorf("channel is %d, expected less than %d", l.key.channel, ChannelCount)
 	}
-	if err := l.readInstanceID(version); err != nil {
+	if err := l.readInstanceID(); err != nil {
 		return err
 	}
-	_, err := connection.Write(l.appendInstanceID([]byte{version}, version))
+	reply, address := l.appendInstanceID(protocolVersion), l.network.options.Address
+	if l.hasIdentity() {
+		reply = appendAddress(reply, address)
+	}
+	_, err := connection.Write(reply)
+	if err == nil && l.hasIdentity() {
+		err = l.compareAddress(address)
+	}
 	return cmp.Or(err, connection.SetDeadline(time.Time{}))
 }
 
-func (l *link) appendInstanceID(buffer []byte, version byte) []byte {
-	if version == oneWayProtocolVersion {
-		return buffer
-	}
-	return binary.LittleEndian.AppendUint64(buffer, l.network.instanceID)
+func (l *link) appendInstanceID(prefix ...byte) []byte {
+	return binary.LittleEndian.AppendUint64(prefix, l.network.instanceID)
 }
 
-func (l *link) readInstanceID(version byte) error {
-	if version == oneWayProtocolVersion {
-		return nil
-	}
+func (l *link) readInstanceID() error {
 	return binary.Read(l.connection, binary.LittleEndian, &l.key.instanceID)
 }
 
+func appendAddress(buffer []byte, address string) []byte {
+	return append(binary.LittleEndian.AppendUint16(buffer, uint16(len(address))), address...)
+}
+
+// compareAddress reads the peer's address, and sets l.isMisdirected.
+func (l *link) compareAddress(expected string) error {
+	var length uint16
+	if err := binary.Read(l.connection, binary.LittleEndian, &length); err != nil {
+		return err
+	}
+	address := make([]byte, length)
+	_, err := io.ReadFull(l.connection, address)
+	l.isMisdirected = string(address) != expected
+	return err
+}
+
 func newVersionError(version byte) error {
-	return fmt.Errorf("peer protocol version is %d, expected %d: all nodes need compatible releases and TLS settings",
+	return fmt.Errorf("peer protocol version is %d, expected %d: all nodes need the same TLS settings and release "+
+		"0.4.0 or later; upgrade every node to 0.4.0 first, or stop all nodes and start them with this release",
 		version, protocolVersion)
 }

@@ -5,12 +5,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/network/poller"
@@ -24,6 +22,9 @@ type link struct {
 	connection *poller.Conn
 	key        linkKey
 	reader     frameReader
+	// isMisdirected is true if the accepting node does not advertise the dialed address. That address is then an alias,
+	// such as a seed's, or its resolution is stale.
+	isMisdirected bool
 	// ctx ends with the connection, and has the reason as its cause.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -31,7 +32,7 @@ type link struct {
 	writer atomic.Pointer[sender]
 }
 
-// linkKey has the peer's TCP.instanceID, or 0 if the peer does not read its outgoing connections.
+// linkKey has the peer's TCP.instanceID.
 type linkKey struct {
 	instanceID uint64
 	channel    Channel
@@ -63,7 +64,9 @@ func (t *TCP) acceptLink(ctx context.Context, socket net.Conn) {
 		err = errHandshakeEvicted
 	}
 	if err == nil {
-		t.incomingLinks.Store(l.key, l)
+		if !l.isMisdirected {
+			t.incomingLinks.Store(l.key, l)
+		}
 		err = t.pollers[l.key.channel].Add(l.connection, l)
 	}
 	if err != nil {
@@ -83,30 +86,6 @@ func (t *TCP) logIncomingFailure(socket net.Conn, err error) {
 				"remote_address", socket.RemoteAddr().String(), "error", err)
 		})
 	}
-}
-
-// dialLink falls back to the previous protocol version, whose nodes close the connection at a newer one.
-func (t *TCP) dialLink(address string, channel Channel, version byte) (*link, error) {
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(t.ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	l, err := t.newLink(socket)
-	if err != nil {
-		return nil, err
-	}
-	l.key.channel = channel
-	if err = l.sendHandshake(address, version); err == nil {
-		err = t.pollers[channel].Add(l.connection, l)
-	}
-	if err == nil {
-		return l, nil
-	}
-	l.cancel(err)
-	if version > oneWayProtocolVersion && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
-		return t.dialLink(address, channel, version-1)
-	}
-	return nil, fmt.Errorf("handshake: %w", err)
 }
 
 // HandleInput implements poller.Handler.

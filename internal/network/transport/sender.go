@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,10 +20,10 @@ const (
 	maxInlineSize = 64 << 10
 	// maxRetainedBufferSize bounds the buffer that each connection keeps.
 	maxRetainedBufferSize = 2 * writeSize
-	dialTimeout           = time.Second
 	// progressTimeout closes a stalled connection, whose retransmission backoff would outlast a partition.
 	progressTimeout = 2 * time.Second
-	// probeInterval is the period of empty frames on a dialed connection that carries no messages of this node.
+	// probeInterval is the period of empty frames on a dialed connection that carries no messages of this node. It
+	// is also the lifetime of a misdirected connection.
 	probeInterval  = time.Second
 	minDialBackoff = 5 * time.Millisecond
 	maxDialBackoff = 80 * time.Millisecond
@@ -32,7 +33,8 @@ const (
 )
 
 var (
-	errIdle = errors.New("connection is idle")
+	errIdle        = errors.New("connection is idle")
+	errMisdirected = errors.New("the peer advertises another address")
 	// largeBuffers holds *[]byte above maxRetainedBufferSize.
 	largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
@@ -45,10 +47,8 @@ type queuedMessage struct {
 // sender owns the queue and the connection of one channel and address. The caller of Send writes a
 // small message to an idle connection itself, which costs less than waking the sender's goroutine.
 type sender struct {
-	network *TCP
-	channel Channel
-	address string
-	wakeup  chan struct{}
+	dialer
+	wakeup chan struct{}
 	// hasSent is set by each message, and cleared by each idle check.
 	hasSent atomic.Bool
 	// Only the goroutine of run uses batch.
@@ -67,12 +67,18 @@ type sender struct {
 }
 
 func (s *sender) prefersIncomingLink() bool {
-	return s.dialed.key.instanceID != 0 && s.dialed.key.instanceID < s.network.instanceID
+	return !s.dialed.isMisdirected && s.dialed.key.instanceID < s.network.instanceID
 }
 
 // probeDialedLink makes the dialed link fail after progressTimeout if the peer's port is unreachable. That peer
 // would otherwise keep its leaderships over the links that it has dialed, although no client reaches it.
+//
+// It ends a misdirected link, so that the next message resolves the address again. Until then such a link carries
+// messages, because an alias is valid, and because a recipient drops those that name another node.
 func (s *sender) probeDialedLink() error {
+	if s.dialed.isMisdirected {
+		return cmp.Or(s.writeQueue(), errMisdirected)
+	}
 	if err := s.writeQueue(); err != nil || s.current == s.dialed {
 		return err
 	}
@@ -180,6 +186,9 @@ func (s *sender) run() {
 		if ctx.Err() != nil || errors.Is(err, errIdle) {
 			return
 		}
+		if errors.Is(err, errMisdirected) {
+			continue // No message was lost.
+		}
 		if wasEstablished {
 			backoff = minDialBackoff
 		} else {
@@ -218,7 +227,7 @@ func (s *sender) waitForMessages() bool {
 
 // runConnection dials and writes messages until it has an error to return.
 func (s *sender) runConnection() (wasEstablished bool, err error) {
-	s.dialed, err = s.network.dialLink(s.address, s.channel, protocolVersion)
+	s.dialed, err = s.dialLink()
 	if err != nil {
 		return false, err
 	}
@@ -237,8 +246,7 @@ func (s *sender) runConnection() (wasEstablished bool, err error) {
 	idleTicker := time.NewTicker(s.network.options.IdleTimeout / idleTickCount)
 	defer idleTicker.Stop()
 	var probeTicks <-chan time.Time
-	// Release 0.3.0 logs an error for an empty frame on any other channel.
-	if s.channel == Replication && s.prefersIncomingLink() {
+	if s.dialed.isMisdirected || s.prefersIncomingLink() {
 		probeTicks = time.Tick(probeInterval)
 	}
 	for idleTicks := 0; ; {

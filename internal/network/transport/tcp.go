@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -25,6 +24,10 @@ const defaultIdleTimeout = time.Minute
 type TCPOptions struct {
 	// Listener is a TCP listener for both peers and clients. TCP.Close closes it.
 	Listener net.Listener
+	// Address is the address that the node advertises. "" selects that of Listener.
+	Address string
+	// LookupHost, unless nil, replaces the system's resolver.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// ServerTLS and ClientTLS secure incoming and outgoing peer connections; nil means plain TCP.
 	// An incoming peer must present a certificate that ServerTLS.ClientCAs verifies.
 	ServerTLS, ClientTLS *tls.Config
@@ -73,6 +76,10 @@ func NewTCP(options TCPOptions) (*TCP, error) {
 	if options.IdleTimeout == 0 {
 		options.IdleTimeout = defaultIdleTimeout
 	}
+	if options.LookupHost == nil {
+		options.LookupHost = net.DefaultResolver.LookupHost
+	}
+	options.Address = cmp.Or(options.Address, options.Listener.Addr().String())
 	if options.ServerTLS != nil {
 		options.ServerTLS = requireClientCertificate(options.ServerTLS)
 	}
@@ -80,7 +87,7 @@ func NewTCP(options TCPOptions) (*TCP, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.clients = portshare.NewListener(options.Listener)
 	t.failureLogLimiter.First, t.failureLogLimiter.Interval = 10, time.Second
-	t.instanceID = rand.Uint64() | 1
+	t.instanceID = generateInstanceID()
 	t.pollers[Replication], t.pollers[Control] = cmp.Or(options.ReplicationPoller, ownPoller), ownPoller
 	for channel := range t.senders {
 		t.senders[channel] = map[string]*sender{}
@@ -136,7 +143,7 @@ func (t *TCP) Send(channel Channel, address string, message Message) {
 		return
 	}
 	if t.senders[channel][address] == nil {
-		created := &sender{network: t, channel: channel, address: address, wakeup: make(chan struct{}, 1)}
+		created := &sender{dialer: dialer{network: t, channel: channel, address: address}, wakeup: make(chan struct{}, 1)}
 		t.senders[channel][address] = created
 		t.tasks.Go(created.run)
 	}

@@ -170,7 +170,7 @@ func TestQueueIsBounded(t *testing.T) {
 	for size, expectedCount := range map[int]int{1: maxQueuedMessages, maxQueuedBytes / 4: 4} {
 		var log bytes.Buffer
 		options := TCPOptions{Logger: slog.New(slog.NewTextHandler(&log, nil))}
-		queue := &sender{network: &TCP{options: options, metrics: newMetrics(nil)}}
+		queue := &sender{dialer: dialer{network: &TCP{options: options, metrics: newMetrics(nil)}}}
 		for range 10 * expectedCount {
 			queue.enqueue(queuedMessage{size: size})
 		}
@@ -215,7 +215,8 @@ func TestClientsShareThePort(t *testing.T) {
 func TestInvalidInputClosesTheConnection(t *testing.T) {
 	node := startNode(t, TCPOptions{})
 	for _, input := range []string{
-		"\xc7XXX", peerMagic + "\x03\x00", peerMagic + "\x01\x09", peerMagic + "\x01\x00\x01\x00\x00\x00crc!x",
+		"\xc7XXX", peerMagic + "\x03\x00", peerMagic + "\x01\x00", peerMagic + "\x02\x09",
+		peerMagic + "\x02\x00instance\x01\x00\x00\x00crc!x",
 	} {
 		socket, err := net.Dial("tcp", node.address)
 		requireSuccess(t, err)
@@ -271,7 +272,7 @@ func TestTwoNodesShareOneConnection(t *testing.T) {
 	}
 }
 
-// Only unacknowledged data reveals that the peer's port is blocked.
+// Only unacknowledged data reveals that the peer's port is blocked. The peer has the handshake of release 0.4.0.
 func TestDialedConnectionIsProbedWhileMessagesUseAnother(t *testing.T) {
 	source, listener := startNode(t, TCPOptions{}), startListener(t, "127.0.0.1:0")
 	const lowestInstanceID = "\x01\x00\x00\x00\x00\x00\x00\x00"
@@ -302,28 +303,5 @@ func TestDialedConnectionIsProbedWhileMessagesUseAnother(t *testing.T) {
 	readBytes(incoming, frameHeaderSize+len("message"))
 	if message, isValid := cutFrame(readBytes(dialed, frameHeaderSize)); !isValid {
 		t.Fatalf("the dialed connection has the invalid frame %q, expected a probe", message)
-	}
-}
-
-func TestPeerOfPreviousVersionIsReached(t *testing.T) {
-	source, listener := startNode(t, TCPOptions{}), startListener(t, "127.0.0.1:0")
-	source.Send(Replication, listener.Addr().String(), rawMessage("message"))
-	for {
-		socket, err := listener.Accept()
-		requireSuccess(t, err)
-		request := make([]byte, len(peerMagic)+2)
-		_, err = io.ReadFull(socket, request)
-		requireSuccess(t, err)
-		if request[len(peerMagic)] != oneWayProtocolVersion {
-			socket.Close()
-			continue
-		}
-		defer socket.Close()
-		_, err = socket.Write([]byte{oneWayProtocolVersion})
-		requireSuccess(t, err)
-		if message, err := (&frameReader{source: socket}).readMessage(); string(message) != "message" {
-			t.Fatalf("received %q, %v", message, err)
-		}
-		return
 	}
 }

@@ -127,8 +127,8 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	}
 	network, err := transport.NewTCP(transport.TCPOptions{
 		Listener: listener, ServerTLS: options.Security.NewPeerServerTLS(),
-		ClientTLS: options.Security.NewPeerClientTLS(),
-		Logger:    options.Logger, Registerer: registry, ReplicationPoller: loopPoller,
+		ClientTLS: options.Security.NewPeerClientTLS(), Address: options.AdvertiseAddress,
+		Logger: options.Logger, Registerer: registry, ReplicationPoller: loopPoller,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
