@@ -9,24 +9,18 @@ import (
 
 var isLong = flag.Bool("long", false, "search larger bounds, which takes minutes and several GiB")
 
-// Each variable is a fault model. The protocol claims safety in all of them.
+const allNodes nodeSet = 1<<maxNodeCount - 1
+
+// The fields are the limits of terms, entries, restarts, delayed messages and exclusions.
 var (
-	// Any rollback, where every voter answers. The bucket is not used.
-	allVotersAnswer = model{fault: anyRollback}
-	// A witnessed rollback, where a voter can be silent at any time or forever. This includes "all
-	// restart and one never returns" and "the only other holder is down".
-	voterIsSilent = model{fault: witnessedRollback, canReadBucket: true, hasFalseProof: true}
-	diskIsEmptied = model{fault: emptiedDisk, canReadBucket: true}
-	// A rollback that no bucket record and no reachable peer witnessed, where a voter is silent.
-	rollbackIsUnwitnessed = model{fault: anyRollback, canReadBucket: true}
+	minimalBounds   = bounds{2, 1, 0, 0, 0}
+	restartBounds   = bounds{2, 1, 1, 0, 0}
+	delayBounds     = bounds{2, 1, 0, 1, 0}
+	exclusionBounds = bounds{2, 1, 0, 0, 2}
 )
 
-var (
-	minimalBounds = bounds{termLimit: 2, logLengthLimit: 1}
-	restartBounds = bounds{termLimit: 2, logLengthLimit: 1, restartLimit: 1}
-	delayBounds   = bounds{termLimit: 2, logLengthLimit: 1, delayLimit: 1}
-	longBounds    = []bounds{{3, 2, 0, 0}, {2, 1, 2, 0}, {2, 2, 1, 0}, {3, 1, 1, 0}, {2, 1, 1, 1}}
-)
+// moves has each role for B, whose disk is rolled back, and for A, the first leader.
+var moves = []move{{nodeD, nodeA}, {nodeD, nodeB}, {nodeD, nodeC}, {nodeB, nodeA}, {nodeB, nodeC}}
 
 func (r result) String() string {
 	var description strings.Builder
@@ -37,34 +31,81 @@ func (r result) String() string {
 	return description.String()
 }
 
-func checkModel(t *testing.T, m model, limits bounds, expected violation) {
-	t.Parallel()
-	m.bounds = limits
-	found := m.search(expected)
+func requireViolation(t *testing.T, found result, expected violation) {
+	t.Helper()
 	if found.violation != expected {
 		t.Fatalf("expected %v, found %v", expected, found)
 	}
 	t.Log(found)
 }
 
+func newExclusionModel(excluded nodeID, limits bounds) model {
+	return model{bounds: limits, excludedNodes: 1 << excluded, forgetsPositions: true}
+}
+
 func TestProtocolIsSafe(t *testing.T) {
-	allBounds := []bounds{restartBounds, delayBounds}
-	if *isLong {
-		allBounds = append(allBounds, longBounds...)
+	models := []model{
+		{bounds: restartBounds},
+		{bounds: delayBounds},
+		{bounds: restartBounds, isDiskEmptied: true},
+		{bounds: delayBounds, isDiskEmptied: true},
+		{bounds: exclusionBounds, excludedNodes: allNodes, isDiskEmptied: true},
+		{bounds: restartBounds, provingNodes: 1 << nodeA},
+		newExclusionModel(nodeA, exclusionBounds),
+		newExclusionModel(nodeB, bounds{1, 1, 0, 1, 2}),
+		newExclusionModel(nodeC, bounds{1, 1, 0, 1, 2}),
+		{bounds: bounds{1, 1, 0, 0, 0}, move: moves[0]},
 	}
-	for name, m := range map[string]model{
-		"all voters answer": allVotersAnswer, "voter is silent": voterIsSilent, "disk is emptied": diskIsEmptied,
-		"rollback is unwitnessed": rollbackIsUnwitnessed,
-	} {
-		for _, limits := range allBounds {
-			t.Run(fmt.Sprintf("%s %+v", name, limits), func(t *testing.T) { checkModel(t, m, limits, noViolation) })
+	if *isLong {
+		models = append(models, listLongModels()...)
+	}
+	for _, m := range models {
+		t.Run(fmt.Sprint(m), func(t *testing.T) {
+			t.Parallel()
+			requireViolation(t, m.search(noViolation), noViolation)
+		})
+	}
+}
+
+func listLongModels() (models []model) {
+	for _, limits := range []bounds{{3, 2, 0, 0, 0}, {2, 1, 2, 0, 0}, {2, 2, 1, 0, 0}, {2, 1, 1, 1, 0}} {
+		models = append(models, model{bounds: limits}, model{bounds: limits, isDiskEmptied: true})
+	}
+	for _, id := range []nodeID{nodeA, nodeB, nodeC} {
+		for _, limits := range []bounds{{2, 2, 0, 0, 2}, {1, 1, 1, 0, 2}, {1, 1, 0, 1, 3}, {1, 1, 0, 0, 4}} {
+			models = append(models, newExclusionModel(id, limits))
+		}
+		models = append(models, model{bounds: restartBounds, provingNodes: allNodes &^ (1 << id)})
+	}
+	for _, change := range moves {
+		models = append(models, model{bounds: minimalBounds, move: change})
+		models = append(models, model{bounds: bounds{1, 2, 0, 0, 0}, move: change})
+	}
+	return append(models, model{bounds: exclusionBounds, excludedNodes: allNodes})
+}
+
+func TestRandomPathsAreSafe(t *testing.T) {
+	pathCount := 2000
+	if *isLong {
+		pathCount = 200_000
+	}
+	for _, change := range append([]move{{}}, moves...) {
+		for _, limits := range []bounds{{3, 3, 1, 0, 2}, {4, 4, 3, 2, 6}} {
+			m := model{bounds: limits, excludedNodes: allNodes, move: change, forgetsPositions: limits.delayLimit == 0}
+			t.Run(fmt.Sprint(m), func(t *testing.T) {
+				t.Parallel()
+				requireViolation(t, m.walk(1, pathCount), noViolation)
+			})
 		}
 	}
 }
 
-// This is the limit that docs/guarantees.md states.
-func TestUnwitnessedRollbackWithFalseProofLosesEntry(t *testing.T) {
-	checkModel(t, model{fault: anyRollback, canReadBucket: true, hasFalseProof: true}, minimalBounds, lostEntry)
+// This is why exclusions start only after an upgrade from release 0.4.0 has been finalized.
+func TestTrueDiskProofsAreUnsafeBesideExclusions(t *testing.T) {
+	t.Parallel()
+	m := newExclusionModel(nodeB, bounds{1, 1, 1, 0, 2})
+	m.provingNodes = 1 << nodeA
+	requireViolation(t, m.search(uncheckedSplit), uncheckedSplit)
 }
 
 func TestEveryRuleIsNecessary(t *testing.T) {
@@ -72,39 +113,59 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		name     string
 		rule     rule
 		model    model
-		bounds   bounds
 		expected violation
 	}{
-		{"new identity", ruleNewIdentity, diskIsEmptied, minimalBounds, lostEntry},
-		{"check", ruleRejoinCheck, allVotersAnswer, minimalBounds, lostEntry},
-		{"all reports", ruleAllReports, allVotersAnswer, minimalBounds, lostEntry},
-		{"peer witness", rulePeerWitness, allVotersAnswer, minimalBounds, regressedFollower},
-		{"sender report", ruleSenderReport, voterIsSilent, minimalBounds, regressedFollower},
-		{"drop earlier boots", ruleDropEarlierBoots, allVotersAnswer, delayBounds, regressedFollower},
-		{"adopt term", ruleAdoptTerm, voterIsSilent, minimalBounds, twoLeaders},
-		{"abstain", ruleAbstain, allVotersAnswer, restartBounds, twoLeaders},
-		{"vote bound", ruleVoteBound, allVotersAnswer, minimalBounds, lostEntry},
-		{"vote bound for self", ruleVoteBoundForSelf, allVotersAnswer, minimalBounds, lostEntry},
-		{"keep vote bound", ruleKeepVoteBound, allVotersAnswer, minimalBounds, lostEntry},
-		{"report unsynced", ruleReportUnsynced, allVotersAnswer, minimalBounds, lostEntry},
+		{"new identity", ruleNewIdentity, model{bounds: minimalBounds, isDiskEmptied: true}, regressedFollower},
+		{"check", ruleRejoinCheck, model{bounds: minimalBounds}, lostEntry},
+		{"peer position", rulePeerPosition, model{bounds: minimalBounds}, regressedFollower},
 		{
-			"refresh vote bound", ruleRefreshVoteBound, allVotersAnswer, bounds{
-				termLimit: 1, logLengthLimit: 1, restartLimit: 2,
-			}, noElectableNode,
+			"sender report", ruleSenderReport,
+			model{bounds: bounds{1, 1, 0, 0, 2}, excludedNodes: 1 << nodeB}, regressedFollower,
 		},
-		{"bucket witness", ruleBucketWitness, voterIsSilent, minimalBounds, lostEntry},
-		{"reporter bucket witness", ruleReporterBucketWitness, voterIsSilent, restartBounds, lostEntry},
-		{"disk proof", ruleDiskProof, rollbackIsUnwitnessed, minimalBounds, lostEntry},
-		{"inherit missing proof", ruleInheritMissingProof, rollbackIsUnwitnessed, restartBounds, lostEntry},
-		{"proof after catch-up", ruleProofAfterCatchUp, rollbackIsUnwitnessed, minimalBounds, lostEntry},
-		{"rounds", ruleRounds, rollbackIsUnwitnessed, restartBounds, lostEntry},
-		{"check before write", ruleCheckBeforeWrite, voterIsSilent, minimalBounds, lostEntry},
+		{"drop earlier boots", ruleDropEarlierBoots, model{bounds: delayBounds}, regressedFollower},
+		{"adopt term", ruleAdoptTerm, model{bounds: restartBounds}, twoLeaders},
+		{"abstain", ruleAbstain, model{bounds: restartBounds}, twoLeaders},
+		{"vote bound", ruleVoteBound, model{bounds: minimalBounds}, lostEntry},
+		{"vote bound for self", ruleVoteBoundForSelf, model{bounds: minimalBounds}, lostEntry},
+		{"keep vote bound", ruleKeepVoteBound, model{bounds: minimalBounds}, lostEntry},
+		{"report unsynced", ruleReportUnsynced, model{bounds: minimalBounds}, lostEntry},
+		{"refresh vote bound", ruleRefreshVoteBound, model{bounds: bounds{1, 1, 2, 0, 0}}, noElectableNode},
+		{"rounds", ruleRounds, model{bounds: restartBounds, provingNodes: allNodes}, lostEntry},
 		{
-			"acknowledge in term", ruleAcknowledgeInTerm, diskIsEmptied, bounds{termLimit: 3, logLengthLimit: 1},
-			lostEntry,
+			"acknowledge in term", ruleAcknowledgeInTerm,
+			model{bounds: bounds{3, 1, 0, 0, 0}, isDiskEmptied: true}, lostEntry,
 		},
+		{
+			"reports of membership", ruleReportsOfMembership,
+			model{bounds: bounds{1, 2, 0, 0, 0}, move: moves[0]}, uncheckedSplit,
+		},
+		{"pending voters", rulePendingVoters, model{bounds: minimalBounds, move: moves[0]}, twoLeaders},
+		{
+			"own promotion", rulePendingOwnPromotion,
+			model{bounds: bounds{1, 3, 0, 0, 0}, move: moves[4]}, uncheckedSplit,
+		},
+		{"evidence", ruleEvidence, model{bounds: minimalBounds}, lostEntry},
+		{"log with record", ruleLogWithRecord, newExclusionModel(nodeB, bounds{1, 1, 0, 0, 2}), uncheckedSplit},
+		{"drop messages", ruleDropMessages, newExclusionModel(nodeA, exclusionBounds), lostEntry},
+		{"mutual exclusion", ruleMutualExclusion, newExclusionModel(nodeC, bounds{1, 1, 1, 0, 2}), uncheckedSplit},
+		{"exclude after catch-up", ruleExcludeAfterCatchUp, newExclusionModel(nodeA, exclusionBounds), lostEntry},
+		{"offered term", ruleOfferedTerm, newExclusionModel(nodeB, exclusionBounds), twoLeaders},
+		{"offered log", ruleOfferedLog, newExclusionModel(nodeB, exclusionBounds), lostEntry},
+		{
+			"offer names recipient", ruleOfferNamesRecipient,
+			newExclusionModel(nodeB, bounds{1, 1, 0, 1, 2}), uncheckedSplit,
+		},
+		{"tombstone", ruleTombstone, newExclusionModel(nodeA, exclusionBounds), lostEntry},
+		{
+			"end unstored exclusion", ruleEndUnstoredExclusion,
+			newExclusionModel(nodeB, bounds{1, 1, 0, 1, 2}), uncheckedSplit,
+		},
+		{"shared record", ruleSharedRecord, newExclusionModel(nodeA, bounds{1, 1, 1, 0, 2}), uncheckedSplit},
 	} {
 		test.model.omittedRule = test.rule
-		t.Run(test.name, func(t *testing.T) { checkModel(t, test.model, test.bounds, test.expected) })
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			requireViolation(t, test.model.search(test.expected), test.expected)
+		})
 	}
 }

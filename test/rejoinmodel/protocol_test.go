@@ -13,10 +13,8 @@ const (
 	ruleNewIdentity rule = iota + 1
 	// After a start, a replica takes no part in Raft until the other voters have reported.
 	ruleRejoinCheck
-	// Without a bucket record, one report is not enough.
-	ruleAllReports
-	// A position that a peer witnessed and the disk lacks retires the node.
-	rulePeerWitness
+	// A position that a peer has recorded and the disk lacks retires the node.
+	rulePeerPosition
 	// A replica accepts Raft messages only from a node whose report it has checked in this boot.
 	ruleSenderReport
 	// A replica drops frames that were sent before the last start of either end.
@@ -35,22 +33,38 @@ const (
 	ruleReportUnsynced
 	// A replica repeats its query while it is below a voter's vote bound, and replaces that vote bound.
 	ruleRefreshVoteBound
-	// A majority suffices only if the bucket record agrees with the disk.
-	ruleBucketWitness
-	// The bucket record of the other node of that majority must agree too.
-	ruleReporterBucketWitness
-	// A node overwrites its bucket record only after it has compared the record with its disk.
-	ruleCheckBeforeWrite
 	// A sync counts toward a quorum only for the entries of the replica's current term.
 	ruleAcknowledgeInTerm
-	// A replica omits a silent voter only if its own disk is proven complete.
-	ruleDiskProof
-	// A position file proves nothing if the boot that wrote it had no proof.
-	ruleInheritMissingProof
-	// A replica regains the proof when it has caught up, and not when its check passes.
-	ruleProofAfterCatchUp
-	// Without the proof, a first report or one of a shorter log outdates the other.
+	// A first report, or one of a shorter log, outdates the others.
 	ruleRounds
+	// A replica discards all reports when it learns of a change of the voters.
+	ruleReportsOfMembership
+	// A check also needs the report of a learner whose promotion is in a reporter's log, even if that is not applied.
+	rulePendingVoters
+	// That learner does the check of a voter.
+	rulePendingOwnPromotion
+	// A replica omits a silent voter only with the evidence of an exclusion.
+	ruleEvidence
+	// The log in a report with new evidence replaces that of the sender's earlier reports.
+	ruleLogWithRecord
+	// A replica drops the Raft messages from and to the voter that it excludes.
+	ruleDropMessages
+	// Its partner does so too, because a leader can commit without its own sync.
+	ruleMutualExclusion
+	// A replica starts an exclusion only when its check needs no more reports.
+	ruleExcludeAfterCatchUp
+	// A replica stores an offer only when it has reached the offered term.
+	ruleOfferedTerm
+	// It must also have reached the offered log.
+	ruleOfferedLog
+	// The offer must name the replica's own exclusion ID.
+	ruleOfferNamesRecipient
+	// Without its partner's confirmation, a replica readmits a voter only after it has written a tombstone.
+	ruleTombstone
+	// An end request also ends an exclusion that has no record yet.
+	ruleEndUnstoredExclusion
+	// A report whose record names the recipient as the partner counts only if the recipient has that record.
+	ruleSharedRecord
 )
 
 func (m *model) has(r rule) bool { return m.omittedRule != r }
@@ -69,25 +83,10 @@ func (s *state) newMessage(kind messageKind, from, to nodeID, log raftLog) messa
 	}
 }
 
-// newReport answers a query, which is a frame from the recipient of the report.
-func (m *model) newReport(s *state, from, to nodeID) message {
-	m.receiveFrame(s, s.newMessage(noMessage, to, from, raftLog{}))
-	log := s.nodes[from].log
-	if !m.has(ruleReportUnsynced) {
-		log = s.nodes[from].getSyncedLog()
-	}
-	response := s.newMessage(report, from, to, log)
-	response.hasCheckedBucket = s.nodes[from].hasCheckedBucket || !m.has(ruleReporterBucketWitness)
-	if to == nodeB {
-		response.isNewerThanBackup = s.nodes[from].hasWitnessedB
-	}
-	return response
-}
-
 // receiveFrame applies the header that every message has.
 func (m *model) receiveFrame(s *state, frame message) {
-	if frame.from == nodeB && frame.isNewerThanBackup {
-		s.nodes[frame.to].hasWitnessedB = true
+	if frame.from == nodeB && frame.isNewerThanBackup && !m.forgetsPositions {
+		s.nodes[frame.to].hasNewerPositionOfB = true
 	}
 	delayed := s.delayed
 	if m.has(ruleDropEarlierBoots) && delayed.isFromEarlierBoot && delayed.from == frame.from &&
@@ -100,21 +99,23 @@ func (m *model) receiveFrame(s *state, frame message) {
 func (m *model) deliver(s *state, request message) (response message) {
 	m.receiveFrame(s, request)
 	recipient := &s.nodes[request.to]
-	if request.kind == report && recipient.role != retired {
-		m.receiveReport(s, request)
+	switch {
+	case recipient.role == retired:
 		return response
-	}
-	if !recipient.isActive() || request.term < recipient.term ||
-		m.has(ruleSenderReport) && !recipient.hasReport[request.from] {
-		return response
-	}
-	if request.kind == voteRequest && !m.mayVote(*recipient, request.term, request.log) {
+	case request.kind == report:
+		return m.receiveReport(s, request)
+	case request.kind >= exclusionOffer:
+		return m.receiveExclusionMessage(s, request)
+	case !recipient.isActive(), request.term < recipient.term, m.dropsMessage(s, request.to, request.from),
+		m.has(ruleSenderReport) && !recipient.reporters.contains(request.from),
+		request.kind == voteRequest && !m.mayVote(recipient, request.to, request.term, request.log):
 		return response
 	}
 	if request.term > recipient.term {
 		m.syncLog(s, request.to)
 		s.writeDisk(request.to)
-		recipient.term, recipient.vote, recipient.role, recipient.matchOfB = request.term, noVote, follower, 0
+		recipient.term, recipient.vote = request.term, noVote
+		recipient.role, recipient.votes, recipient.matchOfB = follower, 0, 0
 	}
 	switch {
 	case request.kind == voteRequest:
@@ -122,8 +123,12 @@ func (m *model) deliver(s *state, request message) (response message) {
 	case request.kind == appendRequest:
 		return m.receiveAppend(s, request)
 	case request.kind == voteGrant && recipient.role == candidate:
-		recipient.role = leader
-		s.electedNodes[recipient.term] |= 1 << request.to
+		recipient.votes |= 1 << request.from
+		if m.isQuorum(recipient.votes, recipient.membership) {
+			recipient.role, recipient.votes = leader, 0
+			s.electedNodes[recipient.term] |= 1 << request.to
+			s.leaderMemberships[recipient.term] = recipient.membership
+		}
 	case request.kind == appendResponse && recipient.role == leader:
 		recipient.matchOfB = max(recipient.matchOfB, request.log.getLength())
 	}
@@ -147,19 +152,19 @@ func (m *model) receiveAppend(s *state, request message) (response message) {
 	if request.to == nodeB && sender.term == request.term && sender.matchOfB > recipient.log.getLength() {
 		s.violation = regressedFollower
 	}
-	recipient.role = follower
+	recipient.role, recipient.votes = follower, 0
 	if !recipient.log.hasPrefix(request.log) {
 		s.writeDisk(request.to)
 		recipient.log = request.log
 		m.recordSync(s, request.to)
 	}
 	if !m.has(ruleKeepVoteBound) {
-		for index := range recipient.otherVoters {
-			recipient.otherVoters[index].LogEnd = raftLog{}.getEnd()
+		for index := range recipient.reports {
+			recipient.reports[index].LogEnd = raftLog{}.getEnd()
 		}
 	}
-	m.endVoteRestriction(recipient)
-	if request.to != nodeB {
+	m.endVoteRestriction(recipient, request.to)
+	if request.to != nodeB || m.forgetsPositions {
 		return response // only B's log can regress, so other responses affect no invariant
 	}
 	return s.newMessage(appendResponse, request.to, request.from, request.log)
@@ -175,20 +180,20 @@ func (m *model) syncLog(s *state, id nodeID) {
 	}
 }
 
-// isCommitted replaces the first sync of an entry after the second, which merges equivalent states.
-const isCommitted = 0xff
+// isCommitted replaces the syncs of a committed entry, which merges equivalent states.
+const isCommitted nodeSet = 0xff
 
-// recordSync acknowledges the entries of the node's log that another node has synced too.
+// recordSync acknowledges the entries of the node's log that a quorum has synced.
 func (m *model) recordSync(s *state, id nodeID) {
-	synced, nodeBit := &s.nodes[id], uint8(1)<<id
+	synced := &s.nodes[id]
 	for index, term := range synced.log[:synced.log.getLength()] {
-		first := &s.firstSyncs[term][index]
-		switch {
-		case *first == isCommitted || m.has(ruleAcknowledgeInTerm) && term != synced.term:
-		case *first == 0:
-			*first = nodeBit
-		case *first != nodeBit:
-			*first = isCommitted
+		syncs := &s.syncs[term][index]
+		if *syncs == isCommitted || m.has(ruleAcknowledgeInTerm) && term != synced.term {
+			continue
+		}
+		*syncs |= 1 << id
+		if m.isQuorum(*syncs, s.leaderMemberships[term]) {
+			*syncs = isCommitted
 			s.acknowledge(synced.log.getPrefix(uint8(index)+1), term)
 		}
 	}
@@ -213,19 +218,17 @@ func (m *model) restart(s *state, id nodeID) {
 	}
 	s.writeDisk(id) // a start records a new boot
 	restarted.log = restarted.getSyncedLog()
-	// The bucket check is a step of its own only where it can fail.
+	// A boot that has not caught up passes no proof on.
+	isComplete := restarted.hasDiskProof || !restarted.check.NeedsReports()
 	restarted.memory = memory{
-		hasCheckedBucket: m.canReadBucket && (id != nodeB || s.phase != afterDiskFault),
-		lacksDiskProof:   restarted.lacksDiskProof && m.has(ruleInheritMissingProof),
+		reporters: 1 << id, knownMembership: restarted.membership,
+		hasDiskProof: isComplete && m.provingNodes.contains(id),
 	}
-	restarted.hasReport[id] = true
+	restarted.exclusion.Resume(restarted.record)
 	if m.has(ruleRejoinCheck) {
 		restarted.check.Start()
 	} else {
-		restarted.hasReport = [nodeCount]bool{true, true, true}
-	}
-	if id == nodeB && s.phase == afterDiskFault && !m.has(ruleCheckBeforeWrite) {
-		s.isBucketNewer = false
+		restarted.reporters = m.getNodes()
 	}
 	if s.delayed.kind != noMessage && m.has(ruleDropEarlierBoots) {
 		if s.delayed.to == id {
@@ -237,19 +240,25 @@ func (m *model) restart(s *state, id nodeID) {
 }
 
 // findViolation evaluates the invariants.
-func (m *model) findViolation(s *state) violation {
+func (m *model) findViolation(s *state, sought violation) violation {
 	for _, elected := range s.electedNodes {
-		if bits.OnesCount8(elected) > 1 {
+		if bits.OnesCount8(uint8(elected)) > 1 {
 			return twoLeaders
 		}
 	}
-	for _, current := range s.nodes {
+	for id := range m.getNodeCount() {
+		current := &s.nodes[id]
 		for index, term := range s.acknowledgedTerm {
 			if current.role == leader && term != 0 && current.term >= term &&
 				current.log[index] != s.acknowledged[index] {
 				return lostEntry
 			}
 		}
+	}
+	// This violation precedes most others, and would hide them.
+	checksSplits := sought == noViolation || sought == uncheckedSplit
+	if checksSplits && s.nodes[nodeB].role != retired && !s.nodes[nodeB].check.MayPredateBoot(s.lostAppliedIndex) {
+		return uncheckedSplit
 	}
 	if !m.hasElectableNode(s) {
 		return noElectableNode

@@ -3,29 +3,24 @@ package rejoinmodel
 import (
 	"fmt"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"unsafe"
 )
 
-// diskFault is the fault that B's disk can have.
-type diskFault uint8
-
-const (
-	// anyRollback restores a backup of any age.
-	anyRollback diskFault = iota
-	// witnessedRollback restores a backup that is older than the bucket record, or restores one
-	// while no voter lags. The periodic record makes this true of all but its last interval.
-	witnessedRollback
-	emptiedDisk
-)
-
 // model is a protocol, a fault model and the bounds of a search.
 type model struct {
-	omittedRule   rule
-	fault         diskFault
-	canReadBucket bool
-	// hasFalseProof lets the disk count as complete after its fault.
-	hasFalseProof bool
+	omittedRule rule
+	// isDiskEmptied selects the fault of B's disk. Otherwise that is restored from a backup of any age.
+	isDiskEmptied bool
+	// forgetsPositions keeps the other nodes from revealing the rollback, as restarts beyond the bounds would. A leader
+	// that restarts also forgets B's acknowledgments, so regressedFollower is not checked.
+	forgetsPositions bool
+	// provingNodes omit a silent voter whenever their own disk is complete, as nodes of release 0.4.0 can.
+	provingNodes nodeSet
+	// excludedNodes are those that the others may exclude.
+	excludedNodes nodeSet
+	move
 	bounds
 }
 
@@ -33,6 +28,8 @@ type model struct {
 // simultaneous restart of all nodes counts as one.
 type bounds struct {
 	termLimit, logLengthLimit, restartLimit, delayLimit uint8
+	// exclusionLimit counts the exclusion of each partner, so a record needs two.
+	exclusionLimit uint8
 }
 
 // step describes a transition for a counterexample.
@@ -53,7 +50,7 @@ func (s step) String() string {
 	return fmt.Sprintf("%s %v", s.action, s.message)
 }
 
-type visitor func(step, *state)
+type visitor func(step, state)
 
 func (m *model) visitSuccessors(s *state, visit visitor) {
 	m.visitFaults(s, visit)
@@ -62,14 +59,17 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 		next.delayed = message{}
 		m.visitDeliveries(next, s.delayed, visit)
 	}
-	for id := range nodeCount {
+	for id := range m.getNodeCount() {
 		if s.nodes[id].role == retired {
 			continue
 		}
 		m.visitLocalSteps(s, id, visit)
-		for peer := range nodeCount {
-			if peer != id {
-				m.visitReports(s, id, peer, visit)
+		for peer := range m.getNodeCount() {
+			if peer == id {
+				continue
+			}
+			m.visitReports(s, id, peer, visit)
+			if !m.dropsMessage(s, id, peer) {
 				m.visitRaftRequests(s, id, peer, visit)
 			}
 		}
@@ -79,39 +79,26 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 func (m *model) visitLocalSteps(s *state, id nodeID, visit visitor) {
 	current := &s.nodes[id]
 	m.visitRejoinSteps(s, id, visit)
-	if current.role < leader && current.term < m.termLimit && m.mayCampaign(current) {
+	m.visitExclusionSteps(s, id, visit)
+	m.visitApplies(s, id, visit)
+	if current.role < leader && current.term < m.termLimit && m.mayCampaign(current, id) {
 		next := *s
 		next.writeDisk(id)
 		next.nodes[id].term++
-		next.nodes[id].vote, next.nodes[id].role = id, candidate
-		visit(step{action: "campaigns", node: id}, &next)
+		next.nodes[id].vote, next.nodes[id].role, next.nodes[id].votes = id, candidate, 1<<id
+		visit(step{action: "campaigns", node: id}, next)
 	}
-	if length := current.log.getLength(); current.role == leader && length < m.logLengthLimit {
+	if length := current.log.getLength(); current.role == leader && length < m.logLengthLimit &&
+		(!m.hasMove() || length != uint8(jointMembership) || current.membership == jointMembership) {
 		next := *s
 		next.nodes[id].log[length] = current.term
 		next.nodes[id].unsyncedCount++
-		visit(step{action: "proposes an entry", node: id}, &next)
+		visit(step{action: "proposes an entry", node: id}, next)
 	}
 	if current.unsyncedCount > 0 {
 		next := *s
 		m.syncLog(&next, id)
-		visit(step{action: "syncs its log", node: id}, &next)
-	}
-}
-
-func (m *model) visitRejoinSteps(s *state, id nodeID, visit visitor) {
-	if m.canReadBucket && !s.nodes[id].hasCheckedBucket {
-		next := *s
-		next.nodes[id].hasCheckedBucket = true
-		if s.isBucketNewer {
-			next.retireB()
-		}
-		visit(step{action: "reads its bucket record", node: id}, &next)
-	}
-	for silentVoters := voterSet(1); silentVoters <= bothVoters && s.nodes[id].check.IsPending(); silentVoters++ {
-		next := *s
-		m.tryPassRejoinCheck(&next.nodes[id], silentVoters)
-		visit(step{action: "proceeds without a silent voter", node: id}, &next)
+		visit(step{action: "syncs its log", node: id}, next)
 	}
 }
 
@@ -147,22 +134,22 @@ func (m *model) delayMessage(s *state, delayed message) bool {
 func (m *model) visitSends(s state, request message, visit visitor) {
 	m.visitDeliveries(s, request, visit)
 	if m.delayMessage(&s, request) {
-		visit(step{action: "delay", message: request}, &s)
+		visit(step{action: "delay", message: request}, s)
 	}
 }
 
 // visitDeliveries delivers request, and then loses, delivers or delays its response.
 func (m *model) visitDeliveries(s state, request message, visit visitor) {
 	response := m.deliver(&s, request)
-	visit(step{action: "deliver", message: request}, &s)
+	visit(step{action: "deliver", message: request}, s)
 	if response.kind == noMessage {
 		return
 	}
 	next := s
 	m.deliver(&next, response)
-	visit(step{action: "deliver and answer", message: request}, &next)
+	visit(step{action: "deliver and answer", message: request}, next)
 	if m.delayMessage(&s, response) {
-		visit(step{action: "deliver", message: request, isResponseHeld: true}, &s)
+		visit(step{action: "deliver", message: request, isResponseHeld: true}, s)
 	}
 }
 
@@ -170,53 +157,40 @@ func (m *model) visitFaults(s *state, visit visitor) {
 	if s.restartCount < m.restartLimit {
 		all := *s
 		all.restartCount++
-		for id := range nodeCount {
+		for id := range m.getNodeCount() {
 			next := *s
 			next.restartCount++
 			m.restart(&next, id)
-			visit(step{action: "restarts", node: id}, &next)
+			visit(step{action: "restarts", node: id}, next)
 			m.restart(&all, id)
 		}
-		visit(step{action: "restarts together with B and C", node: nodeA}, &all)
+		visit(step{action: "restarts together with B and C", node: nodeA}, all)
 	}
 	next := *s
 	switch {
 	case s.phase == afterDiskFault:
-	case m.fault == emptiedDisk:
+	case m.isDiskEmptied:
 		m.replaceDisk(&next, disk{vote: noVote})
 		if m.has(ruleNewIdentity) {
 			next.retireB()
 		}
-		visit(step{action: "restarts with an empty disk", node: nodeB}, &next)
+		visit(step{action: "restarts with an empty disk", node: nodeB}, next)
 	case s.phase == beforeBackup:
 		next.phase, next.backup = backupIsCurrent, s.nodes[nodeB].disk
 		next.backup.log = s.nodes[nodeB].getSyncedLog()
-		visit(step{action: "is backed up", node: nodeB}, &next)
+		visit(step{action: "is backed up", node: nodeB}, next)
 	case s.phase == backupIsOld:
-		if m.fault == witnessedRollback && !s.isBucketNewer {
-			recorded := *s
-			recorded.isBucketNewer = true
-			visit(step{action: "writes its bucket record", node: nodeB}, &recorded)
-		}
-		if m.fault == anyRollback || s.isBucketNewer || !s.hasLaggingVoter() {
-			m.replaceDisk(&next, s.backup)
-			visit(step{action: "restarts from the backup", node: nodeB}, &next)
-		}
+		next.lostAppliedIndex = s.nodes[nodeB].log.getCommonLength(s.acknowledged)
+		m.replaceDisk(&next, s.backup)
+		visit(step{action: "restarts from the backup", node: nodeB}, next)
 	}
-}
-
-func (s *state) hasLaggingVoter() bool {
-	reference := &s.nodes[nodeB]
-	return slices.ContainsFunc(s.nodes[:], func(voter node) bool {
-		return voter.term < reference.term || !voter.getSyncedLog().hasPrefix(reference.log) || voter.role == candidate
-	})
 }
 
 func (m *model) replaceDisk(s *state, replacement disk) {
 	s.nodes[nodeB] = node{disk: replacement}
 	s.phase, s.backup = afterDiskFault, disk{}
 	m.restart(s, nodeB)
-	s.nodes[nodeB].lacksDiskProof = m.fault != emptiedDisk && !m.hasFalseProof && m.has(ruleDiskProof)
+	s.nodes[nodeB].hasDiskProof = false
 }
 
 // result is the outcome of a search. The counterexample is a shortest one.
@@ -235,6 +209,7 @@ func (m *model) search(sought violation) result {
 		// Every field is one byte wide, so the struct has no padding.
 		return maphash.Bytes(seed, unsafe.Slice((*byte)(unsafe.Pointer(s)), unsafe.Sizeof(*s)))
 	}
+	var next state // one allocation for all successors
 	initial := m.newInitialState()
 	parents := map[uint64]uint64{hashState(&initial): 0}
 	for frontier := []state{initial}; len(frontier) > 0; {
@@ -242,20 +217,18 @@ func (m *model) search(sought violation) result {
 		for index := range frontier {
 			current := &frontier[index]
 			currentHash := hashState(current)
-			if found := m.findViolation(current); found != noViolation {
+			if found := m.findViolation(current, sought); found != noViolation {
 				if sought != noViolation && found != sought {
 					continue
 				}
 				return result{len(parents), found, m.traceSteps(currentHash, parents, hashState)}
 			}
-			m.visitSuccessors(current, func(_ step, next *state) {
-				if *next == *current {
-					return
-				}
-				hash := hashState(next)
+			m.visitSuccessors(current, func(_ step, successor state) {
+				next = successor
+				hash := hashState(&next)
 				if _, isKnown := parents[hash]; !isKnown {
 					parents[hash] = currentHash
-					successors = append(successors, *next)
+					successors = append(successors, next)
 				}
 			})
 		}
@@ -273,11 +246,48 @@ func (m *model) traceSteps(lastHash uint64, parents map[uint64]uint64, hashState
 	current := m.newInitialState()
 	for _, hash := range slices.Backward(path) {
 		previous, stepCount := current, len(steps)
-		m.visitSuccessors(&previous, func(taken step, next *state) {
-			if len(steps) == stepCount && hashState(next) == hash {
-				steps, current = append(steps, taken), *next
+		m.visitSuccessors(&previous, func(taken step, next state) {
+			if len(steps) == stepCount && hashState(&next) == hash {
+				steps, current = append(steps, taken), next
 			}
 		})
 	}
 	return steps
+}
+
+// walk takes random paths, for bounds that are too large to search. It stops at the first violation.
+func (m *model) walk(seed uint64, pathCount int) (found result) {
+	const maxStepCount = 150
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range pathCount {
+		current := m.newInitialState()
+		found.counterexample = found.counterexample[:0]
+		// Each path has its own weight for each action of each node, so that some links and faults are rare in it.
+		weights := map[step]float64{}
+		for len(found.counterexample) < maxStepCount {
+			previous, chosen, totalWeight := current, step{}, 0.0
+			m.visitSuccessors(&previous, func(taken step, next state) {
+				if next == previous {
+					return
+				}
+				key := taken
+				key.message = message{kind: taken.message.kind, from: taken.message.from, to: taken.message.to}
+				if weights[key] == 0 {
+					weights[key] = float64(int(1) << random.IntN(10))
+				}
+				if totalWeight += weights[key]; random.Float64()*totalWeight < weights[key] {
+					current, chosen = next, taken
+				}
+			})
+			if totalWeight == 0 {
+				break
+			}
+			found.stateCount++
+			found.counterexample = append(found.counterexample, chosen)
+			if found.violation = m.findViolation(&current, noViolation); found.violation != noViolation {
+				return found
+			}
+		}
+	}
+	return result{stateCount: found.stateCount}
 }

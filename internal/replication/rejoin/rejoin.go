@@ -47,6 +47,8 @@ type Voter[N Number] struct {
 	IsSilent bool
 	// IsLost is set by the caller if the voter's log is permanently unavailable.
 	IsLost bool
+	// IsCovered is set by the caller as Evidence.Covers requires.
+	IsCovered bool
 	// IsOutdated is set by the caller as AddReport requires.
 	IsOutdated bool
 }
@@ -95,7 +97,7 @@ func (v View[N]) hasVerifiedMajority() bool {
 
 // MayNeedLog reports whether rule 4 forbids omitting voter.
 func (v View[N]) MayNeedLog(voter Voter[N]) bool {
-	return !v.IsDiskComplete && !v.IsLearner && !voter.IsLost
+	return !v.IsDiskComplete && !v.IsLearner && !voter.IsLost && !voter.IsCovered
 }
 
 // lacksCurrentReport applies rule 5.
@@ -162,6 +164,7 @@ func (c *Check[N]) TryPass(view View[N]) bool {
 // TryEndVoteRestriction ends rule 3 if the replica's own log has reached every reported one. Raft's vote
 // rule then implies it. It reports whether this call ended the rule.
 func (c *Check[N]) TryEndVoteRestriction(view View[N]) bool {
+	view.IsLearner = false // A demoted voter still votes for replicas that have not applied its demotion.
 	if c.isPending || !c.restrictsVotes || view.lacksCurrentReport() || !view.isLogUpToDate(view.Own.LogEnd, false) {
 		return false
 	}
