@@ -1,4 +1,6 @@
-# A full voter still blocks the drain in three cases (open)
+# A full voter still blocks the drain in three cases
+
+All cases are now one stated limit, and this flush is [deleted](full-voter.md).
 
 - **Found by:** the author of the [blocked leader's flush](bug-lagging-full-voter-blocks-drain.md). The simulation shows each case.
 - **Symptom:** one voter is down, and another has a full disk. The partition neither commits nor flushes until the first returns or the disk

@@ -1,4 +1,6 @@
-# A restore misses the snapshot of a stopped voter (open)
+# A restore misses the snapshot of a stopped voter
+
+Fixed by [deleting that snapshot](full-voter.md). The rest of this entry describes release 0.4.0.
 
 - **Found by:** the tester of the core, by reading. The simulation shows it.
 - **Trigger:** a full voter installs a [blocked leader's snapshot](bug-lagging-full-voter-blocks-drain.md). Before the manifest's PUT, the leader's

@@ -183,13 +183,14 @@ func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
 		status := group.GetStatus()
 		snapshots = append(snapshots, replicaSnapshot{partition: partitionReport, report: &controllerpb.GroupReport{
 			FirstHash: partitionReport.FirstHash, LastHash: partitionReport.LastHash, Depth: partitionReport.Depth,
-			Membership: group.GetCommittedMembership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
+			Membership: group.Membership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
 			// The controller would make an interim leader the target, and its successor would transfer back to it.
 			IsLeading: group.IsLeading() && !group.IsInterimLeader() || group.IsBlocked(),
 			LastIndex: status.LastIndex, WaitReason: status.WaitReason,
 			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
 			LastTerm: status.LastTerm, UnappliedMembership: status.UnappliedMembership,
 			AppliedIndex: status.AppliedIndex, LaggingNodeIds: status.LaggingNodeIDs,
+			FullNodeIds:              status.FullNodeIDs,
 			DisconnectedNodeIds:      status.DisconnectedNodeIDs,
 			HasUnpublishedGeneration: partitionReport.HasUnpublishedGeneration,
 			IsManifestStored:         r.partitions.IsManifestStored(partitionReport.FirstHash),

@@ -97,8 +97,8 @@ func (a *Agent) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, r
 	})
 }
 
-// confirmSuspension first publishes the manifests of blocked leaders' snapshots. Such a snapshot has replaced the
-// entries of acknowledged writes, and a restore finds their flush only through its manifest.
+// confirmSuspension first publishes the manifests of the unpublished snapshots that release 0.4.0 has left. Each has
+// replaced the entries of acknowledged writes, and a restore finds their flush only through its manifest.
 func (a *Agent) confirmSuspension(ctx context.Context, tasks *sched.Group, request *message) {
 	manifests, err := runOnLoop(ctx, a, a.options.Partitions.ListPendingManifests)
 	if err != nil {
@@ -152,7 +152,7 @@ func (a *Agent) startPublication(ctx context.Context, tasks *sched.Group, manife
 	}
 	host, synced, result := a.options.Host, sched.NewFuture[struct{}](runtime), sched.NewFuture[error](runtime)
 	p.manifests, p.result = manifests, result
-	// A blocked leader's snapshot is committed only once this node has synced it.
+	// Such a snapshot may be committed only once this node has synced it.
 	host.Post(func() { host.AfterSync(func() { synced.Set(struct{}{}, nil) }) })
 	tasks.Go(func() error {
 		_, err := synced.Wait(ctx, suspensionTimeout)

@@ -22,8 +22,6 @@ type committedState interface {
 	// findIndexedDedupRecord and isIndexedReplay search the spilled memtables and the flushed tree.
 	findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error)
 	isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error)
-	// checkRetry returns nil if the write with version is durable enough that its retry may be acknowledged.
-	checkRetry(version uint64) *pb.Error
 	// isCommitIDExpired is true if the deduplication record of a commit ID with idTime may have expired.
 	isCommitIDExpired(idTime int64) bool
 	getDedupLoss() *formatpb.DedupLoss
@@ -114,9 +112,6 @@ func (e *evaluator) checkCommitID(write queuedWrite, now int64) verdict {
 	case err != nil:
 		return verdict{indexError: err}
 	case isFound && earlier.Fingerprint == write.Fingerprint:
-		if err := e.state.checkRetry(earlier.Version); err != nil {
-			return verdict{refusal: err}
-		}
 		response := &responseStorage{}
 		return verdict{response: response.fill(write.RequestID, write.IsDelete, earlier)}
 	case isFound:

@@ -47,8 +47,6 @@ func (s *fakeState) isIndexedReplay(*backend.Write, tree.Pages, bool) (bool, err
 	return s.isReplay, nil
 }
 
-func (s *fakeState) checkRetry(uint64) *pb.Error { return nil }
-
 func (s *fakeState) isCommitIDExpired(idTime int64) bool { return idTime <= testWatermark }
 
 func (s *fakeState) getDedupLoss() *formatpb.DedupLoss { return nil }

@@ -140,7 +140,7 @@ func (f *flusher) advance() {
 		f.updateUrgency(p.group.GetQuorumFill())
 	}
 	if f.lineage.mayWriteBucket() {
-		f.uploader.startUploads(p.manifest, p.findSealedMemtable)
+		f.uploader.startUploads()
 	}
 	f.expediteUrgentUploads()
 	f.publishIfDue()

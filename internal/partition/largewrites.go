@@ -111,7 +111,7 @@ func (p *partition) advanceLargeWrites() bool {
 	case !p.mayAcceptWrites() || p.group.GetVoterCount() == 1:
 		w.refuseLargeWrites(p.newUnreadyError())
 		return false
-	case w.isBlocked():
+	case w.isStalled():
 		w.refuseLargeWrites(p.newStalledError())
 		return false
 	case !p.hasSpaceForFragments():

@@ -70,9 +70,6 @@ func (m *Manager) ListPartition(
 }
 
 func (p *partition) acquireListView() (listView, error) {
-	if p.hasUndecidedSession() {
-		return listView{}, p.newStalledError()
-	}
 	view := listView{tree: p.tree, backlog: p.backlog.index, lastHash: p.manifest.LastHash}
 	view.nextVersion = max(p.lastVersion, p.manifest.HistoryVersion) + 1
 	for _, table := range p.memtables {

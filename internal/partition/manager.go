@@ -257,9 +257,6 @@ func (m *Manager) StartIteration() {
 	m.updateForecast()
 	m.updateIndexFill()
 	m.saveManifestTimes()
-	for _, p := range m.partitions {
-		p.publishWithoutLeader()
-	}
 	m.recordTimeForReturnedVoters()
 	m.metrics.update(m)
 	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).needsBandwidth))
@@ -354,8 +351,8 @@ func (m *Manager) GetReports() []Report {
 			report.PublishedVersion = p.published.LastVersion
 			report.LastStoreError = cmp.Or(report.LastStoreError, f.lineage.storeError, f.lineage.describeSuspension())
 		}
-		if f := p.blockedFlusher; f != nil {
-			report.HasCheckedBucket, report.PublishedVersion = f.checkedIndex != 0, p.published.LastVersion
+		if p.group.IsBlocked() {
+			report.HasCheckedBucket, report.PublishedVersion = p.lineage.passedNumber != 0, p.published.LastVersion
 		}
 		reports = append(reports, report)
 	}

@@ -30,8 +30,8 @@ const storeRetryDelay = 250 * time.Millisecond
 // partition is the state machine of one replica. Its group ID is the first hash of its range.
 //
 // The manifests are ordered: checkpoint <= tree.Manifest() <= published <= manifest. The memtables start at
-// tree.Manifest().FlushedIndex, which is also the Raft checkpoint. The snapshot of a blockedFlusher has a later index,
-// but no write lies between the two.
+// tree.Manifest().FlushedIndex, which is also the Raft checkpoint. An unpublished snapshot of release 0.4.0 has a
+// later index, but no write lies between the two.
 type partition struct {
 	manager *Manager
 	group   *replication.Group
@@ -42,10 +42,8 @@ type partition struct {
 	// unpublished holds the manifests after published, oldest first.
 	unpublished []*format.Manifest
 	published   *format.Manifest
-	// isPublicationPending is true while published is from a blockedFlusher's snapshot, and no entry has announced it.
+	// isPublicationPending is true while published is from an unpublished snapshot, and no entry has announced it.
 	isPublicationPending bool
-	// leaderlessPublication is the manifest that publishWithoutLeader is storing or has stored, or nil.
-	leaderlessPublication *format.Manifest
 	// tree is nil until the checkpoint's small index files are on the local disk.
 	tree       *tree.Tree
 	cachedView tree.CachedView
@@ -71,9 +69,6 @@ type partition struct {
 	// writer and flusher are nil unless the replica is leading.
 	writer  *writer
 	flusher *flusher
-	// blockedFlusher is nil unless the replica is a blocked leader.
-	blockedFlusher *blockedFlusher
-	offeredFlush   offeredFlush
 	// lastKeys is nil or the allocator of the newest flushTerm.
 	lastKeys *tree.KeyAllocator
 	// manifestAppliedAt is the monotonic time at which manifest was set.
@@ -104,8 +99,7 @@ func (p *partition) addBufferedBytes(size int64) {
 	}
 }
 
-// Restore implements replication.StateMachine. The state is an encoded manifest. An edit follows its seal, so only the
-// snapshot of a blockedFlusher, and each checkpoint that repeats it, includes the entry that produced its manifest.
+// Restore implements replication.StateMachine. The state is an encoded manifest.
 func (p *partition) Restore(index uint64, state []byte) error {
 	manifest, err := format.DecodeManifest(state)
 	if err != nil {
@@ -174,8 +168,8 @@ func (p *partition) Process() {
 	if p.flusher != nil {
 		p.flusher.advance()
 	}
-	if p.blockedFlusher != nil {
-		p.blockedFlusher.advance()
+	if p.writer == nil && !p.group.IsBlocked() {
+		p.wakeAllWatches() // A blocked leader accepts watches, and loses its leadership without SetLeading.
 	}
 	p.advanceLineage()
 	p.processWrites()

@@ -60,8 +60,6 @@ func (m *Manager) confirmLeader(
 			callback(nil, m.newNotLeaderError(hash))
 		case !p.IsReady():
 			callback(nil, p.newUnreadyError())
-		case p.isSessionUndecided(hash):
-			callback(nil, p.newStalledError())
 		default:
 			p.readCount++
 			callback(p, nil)

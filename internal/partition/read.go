@@ -123,7 +123,7 @@ func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, ma
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
 	view := sessionView{head: head, backlog: p.backlog.index, log: p.group.Log(), tree: p.tree}
-	view.manifest = p.getNewestManifest()
+	view.manifest = p.manifest
 	for _, table := range slices.Backward(p.memtables) {
 		if records, ok := table.findChain(key); ok {
 			view.chains = append(view.chains, records)

@@ -46,7 +46,6 @@ var flushScratches = mempool.New(func() *flushScratch { return &flushScratch{} }
 // writeRun uploads the live messages of a sealed memtable that are in the range of manifest.
 func (m *Manager) writeRun(
 	ctx context.Context, job *tree.Job, log *logstore.Group, table *memtable, manifest *format.Manifest,
-	isUncommitted bool,
 ) (*formatpb.Edit, error) {
 	size := table.size
 	if err := m.uploadMemory.Acquire(ctx, size); err != nil {
@@ -77,7 +76,7 @@ func (m *Manager) writeRun(
 		CommitIDTimeGaps: table.commitIDTimes.Gaps, OldestCommitTime: table.oldestCommitTime,
 		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
 		Requests: table.collectRequests(), HasMetadata: table.metadata.getCount() > 0,
-		PreviousVersion: source.findPreviousVersion(), IsUncommitted: isUncommitted,
+		PreviousVersion: source.findPreviousVersion(),
 	}
 	settings := m.options.Settings.Get()
 	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.GetEraseSchedule())

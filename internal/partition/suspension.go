@@ -14,9 +14,6 @@ import (
 // maxPublicationCount bounds the concurrency of PublishPendingManifests.
 const maxPublicationCount = 8
 
-// incompleteFlushRetryDelay limits the listings for an object that may never return.
-const incompleteFlushRetryDelay = 5 * time.Second
-
 // SuspendWrites refuses the node's writes for duration, and flushes the partitions that it leads.
 func (m *Manager) SuspendWrites(duration time.Duration) {
 	m.suspendedUntil = m.host.Now() + duration
@@ -41,7 +38,7 @@ func (m *Manager) HasUnflushedWrites() bool {
 	})
 }
 
-// ListPendingManifests returns the manifests from blocked leaders' snapshots that the bucket may lack.
+// ListPendingManifests returns the manifests from the snapshots of release 0.4.0 that the bucket may lack.
 func (m *Manager) ListPendingManifests() (manifests []*format.Manifest) {
 	for _, p := range m.partitions {
 		if p.isPublicationPending {
@@ -61,28 +58,4 @@ func (m *Manager) PublishPendingManifests(ctx context.Context, manifests []*form
 		}
 		return err
 	})
-}
-
-// publishWithoutLeader publishes the manifest of a blocked leader's snapshot while no leader can. It may be the only
-// reference to the writes whose entries this replica has dropped.
-func (p *partition) publishWithoutLeader() {
-	m, manifest := p.manager, p.published
-	if !p.isPublicationPending || p.leaderlessPublication == manifest || p.group.Leader() != nil ||
-		m.isFlushSuspended || !m.host.HasVerifiedWitness() {
-		return
-	}
-	p.leaderlessPublication = manifest
-	publish := func() {
-		err := bucket.PublishPendingManifest(m.ctx, m.options.Runtime, m.options.Store, manifest)
-		if err != nil && m.ctx.Err() == nil {
-			p.logger.Warn("cannot publish the manifest of a snapshot", "error", err)
-			retryDelay := storeRetryDelay
-			if errors.Is(err, bucket.ErrIncompleteFlush) {
-				retryDelay = incompleteFlushRetryDelay
-			}
-			_ = sched.Sleep(m.ctx, m.options.Runtime, retryDelay) // The event loop ends with the context.
-			m.host.Post(func() { p.leaderlessPublication = nil })
-		}
-	}
-	m.host.AfterSync(func() { m.startTask(publish) }) // The sync commits the snapshot.
 }

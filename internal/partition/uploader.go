@@ -22,8 +22,6 @@ type upload struct {
 	previousIndex, sealIndex uint64
 	schedule                 *pacing.Schedule
 	job                      *tree.Job
-	// isUncommitted is true if the seal was unapplied at the start, as only that of a blocked leader can be.
-	isUncommitted bool
 	// inflowRate is the result of estimateInflowRate.
 	inflowRate float64
 	// stored is set when an attempt has succeeded.
@@ -46,21 +44,20 @@ type uploader struct {
 	isUrgent atomic.Bool
 }
 
-// startUploads starts those of the memtables that follow manifest.
-func (u *uploader) startUploads(manifest *formatpb.Manifest, findSealedMemtable func(index uint64) *memtable) {
-	p := u.partition
+// startUploads starts those of the memtables that follow the manifest.
+func (u *uploader) startUploads() {
+	p, manifest := u.partition, u.partition.manifest
 	startedIndex := manifest.FlushedIndex
 	if len(u.uploads) > 0 {
 		startedIndex = u.uploads[len(u.uploads)-1].sealIndex
 	}
 	for len(u.uploads) < maxUploadCount {
-		table := findSealedMemtable(startedIndex)
+		table := p.findSealedMemtable(startedIndex)
 		if table == nil || !u.checkManifestSize() {
 			return
 		}
 		started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
 		started.previousIndex, startedIndex = startedIndex, table.sealIndex
-		started.isUncommitted = table.sealIndex > p.group.AppliedIndex()
 		started.inflowRate = p.manager.estimateInflowRate(table)
 		started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
 		var previousStored *sched.Future[struct{}]
@@ -125,7 +122,7 @@ func (u *uploader) attemptUpload(
 ) error {
 	p := u.partition
 	job := u.keys.BeginJob()
-	edit, err := p.manager.writeRun(ctx, job, p.group.Log(), table, manifest, target.isUncommitted)
+	edit, err := p.manager.writeRun(ctx, job, p.group.Log(), table, manifest)
 	if err == nil {
 		err = u.verifyEdit(u.ctx, edit, job.GetReplacements())
 	}

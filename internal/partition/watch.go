@@ -58,6 +58,9 @@ func (p *partition) wakeWatches(sessionID string) {
 }
 
 func (p *partition) wakeAllWatches() {
+	if len(p.watches) == 0 {
+		return
+	}
 	for _, sessionID := range slices.Sorted(maps.Keys(p.watches)) {
 		p.wakeWatches(sessionID)
 	}

@@ -77,7 +77,7 @@ func (p *partition) processQueue() {
 	canServe := p.writer != nil && p.mayAcceptWrites() && p.group.GetVoterCount() > 1
 	switch {
 	case len(p.queue) == 0:
-	case canServe && p.writer.isBlocked(), p.group.IsElected() && p.blockedFlusher != nil:
+	case canServe && p.writer.isStalled(), p.group.IsBlocked():
 		p.refuseQueue(p.newStalledError())
 	case canServe && p.group.CanPropose():
 		consumedCount := 0
@@ -94,6 +94,11 @@ func (p *partition) processQueue() {
 }
 
 func (p *partition) newStalledError() *pb.Error {
+	if p.group.IsBlocked() {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"partition %016x cannot commit, because its quorum needs a node whose disk is full; free space there, or "+
+				"start the missing node; qcommit status names both", p.group.ID())
+	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"partition %016x cannot commit, because a quorum does not sync its log", p.group.ID())
 }
@@ -109,7 +114,7 @@ func (w *writer) hasCapacity() bool {
 	return w.proposedBytes < maxProposedBytes && len(w.proposals) < w.partition.manager.options.MaxProposalCount
 }
 
-func (w *writer) isBlocked() bool {
+func (w *writer) isStalled() bool {
 	now := w.partition.manager.host.Now()
 	return !w.hasCapacity() && now-w.proposals[0].proposedAt > timeouts.Proposal ||
 		w.largeWrites.window.getOldestAge(now) > timeouts.Proposal

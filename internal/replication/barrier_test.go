@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
-	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
@@ -30,27 +28,10 @@ func newBarrierFixture(t *testing.T) (*barrierFixture, *barriers) {
 
 func (f *barrierFixture) isElectionExpected() bool { return f.hasElection }
 
-func (f *barrierFixture) IsBlocked() bool { return f.isBlocked }
-
-func (f *barrierFixture) send(*raftpb.Message) {}
+func (f *barrierFixture) canConfirmReads() bool { return f.isLeading || f.isBlocked }
 
 func (f *barrierFixture) addBarrier(name string) {
 	f.barriers.addBarrier(func(isConfirmed bool) { f.calls = append(f.calls, fmt.Sprint(name, " ", isConfirmed)) })
-}
-
-func TestOnlyALaterHeartbeatConfirmsABlockedLeader(t *testing.T) {
-	f, b := newBarrierFixture(t)
-	f.isLeading, f.isBlocked = false, true
-	earlierContext := b.getConfirmationContext()
-	f.addBarrier("read")
-	b.requestReadIndex(100)
-	b.handleConfirmation(&rpb.RaftMessage{From: 2, Term: f.term, Context: earlierContext})
-	b.handleConfirmation(&rpb.RaftMessage{From: 2, Term: f.term + 1, Context: b.getConfirmationContext()})
-	b.release(f.appliedIndex)
-	f.requireCalls(t)
-	b.handleConfirmation(&rpb.RaftMessage{From: 2, Term: f.term, Context: b.getConfirmationContext()})
-	b.release(f.appliedIndex)
-	f.requireCalls(t, "read true")
 }
 
 func TestOnlyALaterProposalConfirmsABarrier(t *testing.T) {
@@ -102,4 +83,17 @@ func TestBarrierWaitsForAnElectionUpToTheHoldTime(t *testing.T) {
 	b.attach(11)
 	b.release(11)
 	f.requireCalls(t, "elected true")
+}
+
+func TestBlockedLeaderConfirmsAReadOnceItHasAppliedTheReadIndex(t *testing.T) {
+	f, b := newBarrierFixture(t)
+	f.isLeading, f.isBlocked = false, true
+	f.addBarrier("read")
+	b.requestReadIndex(100)
+	b.release(10)
+	b.handleReadStates([]raft.ReadState{{Index: 11, RequestCtx: binary.LittleEndian.AppendUint64(nil, b.readID)}})
+	b.release(10)
+	f.requireCalls(t)
+	b.release(11)
+	f.requireCalls(t, "read true")
 }

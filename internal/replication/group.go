@@ -40,8 +40,6 @@ type Group struct {
 	checkpointIndex uint64
 	checkpointState []byte
 	forks           forks
-	// priorMembership is nil unless the snapshot of a blocked leader awaits its sync.
-	priorMembership *rpb.Membership
 	// proposedIndex is the last index of a leader's log.
 	proposedIndex uint64
 	isAwake       bool
@@ -146,7 +144,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 	if !g.failOnError(err) {
 		return
 	}
-	g.restoreMembership(checkpoint.Membership)
+	g.setMembership(checkpoint.Membership)
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
 	g.appliedIndex = g.checkpointIndex
 	g.coldStarts = coldStarts{firstEntries: checkpoint.ColdStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
@@ -188,7 +186,7 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 		g.logger.Error("refused an oversized proposal", "size", len(data), "limit", MaxEntrySize)
 		return 0, false
 	}
-	if !g.CanPropose() && !g.CanProposeWhileBlocked() || g.node.Propose(data) != nil {
+	if !g.CanPropose() || g.node.Propose(data) != nil {
 		return 0, false
 	}
 	g.proposedIndex++
@@ -278,9 +276,6 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		if g.barriers.handleConfirmation(wire) {
-			return
-		}
 		g.followers.handleHeartbeatResponse(wire)
 	}
 	if message.GetType() == raftpb.MsgPreVote {
@@ -291,14 +286,11 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		return
 	}
 	g.election.recordMessage(p, message)
-	if !g.hasSpaceFor(message) {
+	if !g.mayStoreMessage(message) {
 		return
 	}
 	if message.GetType() == raftpb.MsgSnap && g.forkBeforeSnapshot(message.GetSnapshot()) {
 		return // The leader repeats the snapshot.
-	}
-	if message.GetType() == raftpb.MsgSnap && !g.acceptSnapshot(message) {
-		return
 	}
 	_ = g.node.Step(message) // The only error is a response from a replica that has left the group.
 	g.Wake()

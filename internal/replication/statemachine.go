@@ -30,8 +30,6 @@ type EntryBuffer interface {
 	// GetBufferLimit returns the fewest bytes that can fill the node's empty buffer, or 0 if the entries
 	// take no space in it.
 	GetBufferLimit() int64
-	// SetBlocked reports each change of Group.IsBlocked, which is never true if GetBufferLimit returns 0.
-	SetBlocked(isBlocked bool)
 }
 
 // StateLoader describes the state that a StateMachine keeps outside its checkpoint.
@@ -52,6 +50,5 @@ func (SmallState) IsDrained() bool             { return false }
 func (SmallState) MayFork(uint64) bool         { return false }
 func (SmallState) MayApply() bool              { return true }
 func (SmallState) GetBufferLimit() int64       { return 0 }
-func (SmallState) SetBlocked(bool)             {}
 func (SmallState) IsLoading() bool             { return false }
 func (SmallState) SkipReplay() (uint64, error) { return 0, nil }

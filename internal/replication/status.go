@@ -24,6 +24,8 @@ type GroupStatus struct {
 	DisconnectedNodeIDs []uint64
 	// UnreadyNodeIDs lists, on the leader, the followers to which it would not transfer the leadership for balance.
 	UnreadyNodeIDs []uint64
+	// FullNodeIDs lists, on a blocked leader, the full voters that its quorum needs.
+	FullNodeIDs []uint64
 }
 
 // GetStatus returns the replica's view of its group.
@@ -48,6 +50,9 @@ func (g *Group) GetStatus() GroupStatus {
 			(!g.reconfigurer.couldLead(member) || g.host.getMemberPeer(member).health.isWorse) {
 			status.UnreadyNodeIDs = append(status.UnreadyNodeIDs, member.NodeId)
 		}
+	}
+	if g.IsBlocked() {
+		status.FullNodeIDs, _ = g.inspectFullVoters()
 	}
 	return status
 }

@@ -26,18 +26,6 @@ func (s *scenario) submitExcessWrites() {
 	}
 }
 
-// requireDrainAfter requires a flush once the missing voter has returned. With -known-bugs, it
-// requires the flush without that voter: full-voter-blocks-drain.
-func (s *scenario) requireDrainAfter(restartVoter func()) {
-	s.sleep(30 * time.Second)
-	if err := s.flushSessions(s.sessions[0].id, 20); err != nil && *checksKnownBugs {
-		s.fail("a flush did not happen without the missing voter: %w", err)
-	}
-	restartVoter()
-	s.requireFlush()
-	s.readAllSessions()
-}
-
 // exceedQuorumCapacity requires a filter that drops all entries. It leaves s.a with writes for which fullVoters have no
 // space, and stops s.b.
 func (g *groupScenario) exceedQuorumCapacity(fullVoters ...*machine) (restartB, freeDisks func()) {
@@ -81,18 +69,23 @@ func TestBacklogDrainsBesideTwoFullVoters(t *testing.T) {
 	})
 }
 
-// This is the control of the two tests above: one full voter and no split need no third voter.
-func TestUncommittedWritesDrainBesideOneFullVoter(t *testing.T) {
+// requireDrainAfter requires that s.a is blocked, and that it flushes after applyRemedy.
+func (s *scenario) requireDrainAfter(applyRemedy func()) {
+	s.waitUntilBlocked(s.a)
+	s.requireBlockage(s.a)
+	s.sleep(30 * time.Second)
+	applyRemedy()
+	s.requireFlush()
+	s.readAllSessions()
+}
+
+func TestUncommittedWritesDrainOnceTheFullVoterHasSpace(t *testing.T) {
 	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
 		g := s.selectGroup(0)
 		s.commitToAllSessions()
 		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 }
 		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
 		defer restartB()
-		defer freeDisks()
-		s.store.outageCount++
-		s.waitUntilBlocked(s.a)
-		s.store.outageCount--
-		s.requireFlush()
+		s.requireDrainAfter(freeDisks)
 	})
 }

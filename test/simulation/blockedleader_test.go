@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,8 +13,6 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -23,6 +20,12 @@ import (
 func useSmallDisks(s *settings) {
 	useSmallSegments(s)
 	s.partitionCount, s.sessionCount = 8, 16
+}
+
+// useSmallDisksWithWholeReserve gives the WAL a real node's reserve. A vote takes a whole block at any segment size.
+func useSmallDisksWithWholeReserve(s *settings) {
+	useSmallDisks(s)
+	s.SegmentSize = 512 << 10
 }
 
 // getFirstReplica returns the replica of the first session on m.
@@ -68,51 +71,8 @@ func (s *scenario) blockLeader() (pending writeRequest, restart func()) {
 	return pending, restart
 }
 
-// installUnpublishedSnapshot lets s.c replace its log while every PUT of a manifest fails.
-func (s *scenario) installUnpublishedSnapshot() {
-	lastIndex := s.getFirstReplica(s.a).GetStatus().LastIndex
-	s.store.intercept = func(call storeCall) storeOutcome {
-		return storeOutcome{isFailure: call.isPut(format.ManifestPrefix)}
-	}
-	s.store.outageCount--
-	s.waitUntil("the commit of the blocked log", func() error {
-		if index := s.getFirstReplica(s.a).AppliedIndex(); index < lastIndex {
-			return fmt.Errorf("the applied index is %d, expected at least %d", index, lastIndex)
-		}
-		return nil
-	})
-}
-
-func TestBacklogDrainsBesideFullVoter(t *testing.T) {
-	runScenario(t, useSmallDisks, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		pending, restart := s.blockLeader()
-		defer restart()
-		s.readAllSessions()
-		s.store.outageCount--
-		s.requireFlush()
-		s.readAllSessions()
-		s.requireWrite(pending)
-		s.commitToAllSessions()
-	})
-}
-
-func TestNewLeaderReadsAndDrainsBesideFullVoter(t *testing.T) {
-	runScenario(t, useSmallDisks, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		s.exceedVoterCapacity()
-		s.sleep(time.Second) // s.b learns the commit index.
-		defer s.a.holdDown(false)()
-		s.waitUntilBlocked(s.b)
-		s.readAllSessions()
-		s.store.outageCount--
-		s.requireFlush()
-		s.readAllSessions()
-	})
-}
-
 // s.b has synced the last commit, but does not know that s.a has acknowledged it.
-func TestBlockedLeaderServesNoUndecidedSession(t *testing.T) {
+func TestNewBlockedLeaderServesNoRead(t *testing.T) {
 	runScenario(t, useSmallDisks, func(s *scenario) {
 		defer s.c.disk.SetCapacity(0)
 		s.exceedVoterCapacity()
@@ -124,61 +84,14 @@ func TestBlockedLeaderServesNoUndecidedSession(t *testing.T) {
 		defer s.a.holdDown(false)()
 		s.waitUntilBlocked(s.b)
 		s.network.filterFrame = nil
-		s.sleep(time.Second) // s.b reads its unapplied entries.
 		s.pinnedMachine = s.b
 		_, err := s.readSession(&pb.ReadRequest{SessionId: s.sessions[0].id}, 1)
 		if !isErrorCode(err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE) {
 			s.fail("the read returned the error %v, expected unavailable", err)
 		}
 		s.pinnedMachine = nil
-		s.store.outageCount--
-		s.readAllSessions()
-	})
-}
-
-// checkSyncedCopies fails an acknowledgment before the publication.
-func TestRetryOfBlockedWriteWaitsForPublication(t *testing.T) {
-	runScenario(t, useSmallDisks, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		pending, restart := s.blockLeader()
-		defer restart()
-		s.installUnpublishedSnapshot()
-		if _, err := s.writeSession(pending, 5); err == nil {
-			s.fail("the retry succeeded before the publication")
-		}
-		s.store.intercept = nil
-		s.requireWrite(pending)
-	})
-}
-
-func TestUnpublishedSnapshotSurvivesLossOfLeader(t *testing.T) {
-	runScenario(t, useSmallDisks, func(s *scenario) {
-		_, restart := s.blockLeader()
-		s.installUnpublishedSnapshot()
-		defer s.a.holdDown(true)()
 		s.c.disk.SetCapacity(0)
-		s.store.intercept = nil
-		restart()
-		s.requireFlush()
-		s.readAllSessions()
-		s.commitToAllSessions()
-	})
-}
-
-func TestRecoverKeepsCommitsOfUnpublishedSnapshot(t *testing.T) {
-	configure := func(s *settings) {
-		useSmallDisks(s)
-		s.sessionCount = 1
-	}
-	runScenario(t, configure, func(s *scenario) {
-		_, restart := s.blockLeader()
-		s.installUnpublishedSnapshot()
-		s.a, s.c = s.c, s.a
-		s.emptyFollowerDisks()
-		restart()
-		s.a.disk.SetCapacity(0)
-		s.store.intercept = nil
-		s.requireSuccess(s.recoverWithoutFollowers())
+		s.store.outageCount--
 		s.readAllSessions()
 	})
 }
@@ -205,6 +118,7 @@ func TestBlockedLogWithMembershipChangeDrains(t *testing.T) {
 		if !slices.ContainsFunc(entries, isChange) {
 			s.fail("none of the %d uncommitted entries changes the membership", len(entries))
 		}
+		s.c.disk.SetCapacity(0)
 		s.store.outageCount--
 		s.requireFlush()
 		s.readAllSessions()
@@ -222,63 +136,21 @@ func TestLeaderWithFullLogHandsOver(t *testing.T) {
 	})
 }
 
-// One node crashes at a random time of the drain, and the third voter returns at another.
-func TestBlockedFlushSurvivesCrash(t *testing.T) {
-	configure := func(s *settings) {
-		useSmallDisks(s)
-		if *checksKnownBugs {
-			return // elections-exhaust-wal-reserve
-		}
-		s.SegmentSize = 512 << 10 // This gives a real node's reserve. A vote takes a whole block at any segment size.
+// One node crashes at a random time of the blockage, and the third voter returns at another.
+func TestBlockedPartitionSurvivesCrash(t *testing.T) {
+	configure := useSmallDisksWithWholeReserve
+	if *checksKnownBugs {
+		configure = useSmallDisks // elections-exhaust-wal-reserve
 	}
 	runScenario(t, configure, func(s *scenario) {
 		defer s.c.disk.SetCapacity(0)
 		_, restart := s.blockLeader()
 		s.store.outageCount--
-		if s.random.drawChance(0.5) {
-			s.scheduler.AfterFunc(s.random.drawDuration(time.Millisecond, 3*time.Second), restart)
-		} else {
-			defer restart()
-		}
+		s.scheduler.AfterFunc(s.random.drawDuration(time.Millisecond, 6*time.Second), restart)
 		s.sleep(s.random.drawDuration(time.Millisecond, 3*time.Second))
 		drawElement(s.random, s.a, s.c).holdDown(false)()
 		s.requireFlush()
 		s.readAllSessions()
-	})
-}
-
-// The uploads of s.a end, but no voter gets its snapshot.
-func TestReadersIgnoreUncommittedFlush(t *testing.T) {
-	runScenario(t, useSmallDisks, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		_, restart := s.blockLeader()
-		defer restart()
-		committedVersion := s.requireFirstSessionStat().Version
-		groupID, offerError := s.getFirstReplica(s.a).ID(), errors.New("the leader has sent no uncommitted snapshot")
-		s.dropMessages(s.c, func(message *rpb.RaftMessage) bool {
-			isOffer := message.GroupId == groupID && isUncommittedSnapshot(message)
-			if isOffer {
-				offerError = nil
-			}
-			return isOffer
-		})
-		s.store.outageCount--
-		s.waitUntil("the end of the uploads", func() error { return offerError })
-		defer s.a.holdDown(false)()
-		s.network.filterFrame = nil
-
-		check, hash := bucket.NewIndexCheck(s.main, s.store.content), keyspace.HashSessionID(s.sessions[0].id)
-		manifests, err := check.LoadManifests(context.Background())
-		s.requireSuccess(err)
-		manifests = slices.DeleteFunc(manifests, func(m *format.Manifest) bool {
-			return !keyspace.GetRange(m).ContainsSession(hash)
-		})
-		adopted, unpublished, err := check.AdoptFlushes(context.Background(), manifests)
-		s.requireSuccess(err)
-		if adopted[0].LastVersion > committedVersion || len(unpublished) > 0 {
-			s.fail("the adopted manifest has version %d and lacks %v; expected at most %d and no missing change",
-				adopted[0].LastVersion, unpublished, committedVersion)
-		}
 	})
 }
 
@@ -290,48 +162,6 @@ func (s *scenario) requireFirstSessionStat() (stat *pb.StatResponse) {
 	return stat
 }
 
-func TestCommitsResumeBeforePublicationOfBlockedFlush(t *testing.T) {
-	runScenario(t, useSmallDisks, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		pending, restart := s.blockLeader()
-		s.installUnpublishedSnapshot()
-		restart()
-		s.commitToAllSessions()
-		s.requireWrite(pending)
-		s.store.intercept = nil
-	})
-}
-
-func TestUnpublishedSnapshotConfirmsNoFlush(t *testing.T) {
-	configure := func(s *settings) {
-		useSmallDisks(s)
-		s.sessionCount = 1
-	}
-	runScenario(t, configure, func(s *scenario) {
-		_, restart := s.blockLeader()
-		s.installUnpublishedSnapshot()
-		s.store.intercept = func(call storeCall) storeOutcome {
-			return storeOutcome{isFailure: strings.HasPrefix(call.key, format.ManifestPrefix)}
-		}
-		defer s.a.holdDown(false)()
-		s.c.disk.SetCapacity(0)
-		restart()
-		for range 2 {
-			isFlushed := s.requireFirstSessionStat().Flushed
-			if err := s.flushSessions(s.sessions[0].id, 3); err == nil || isFlushed {
-				s.fail("the flush returned %v and stat flushed=%t, expected an error and false", err, isFlushed)
-			}
-			s.b.holdDown(false)()
-			s.c.holdDown(false)()
-		}
-		s.store.intercept = nil
-		s.requireFlush()
-		if !s.requireFirstSessionStat().Flushed {
-			s.fail("stat did not return flushed after a flush")
-		}
-	})
-}
-
 func TestBacklogDrainsAfterManyElectionsBesideFullVoter(t *testing.T) {
 	runScenario(t, useSmallDisks, func(s *scenario) {
 		s.exceedVoterCapacity()
@@ -341,9 +171,56 @@ func TestBacklogDrainsAfterManyElectionsBesideFullVoter(t *testing.T) {
 			restart()
 			s.sleep(2 * time.Second)
 		}
-		defer s.b.holdDown(false)()
 		s.store.outageCount--
+		s.requireFlush()
+		s.waitUntil("the catch-up of the full voter", s.checkReplication)
+		defer s.b.holdDown(false)()
+		s.commitToAllSessions()
 		s.requireFlush()
 		s.readAllSessions()
 	})
+}
+
+// requireBlockage requires that the leader refuses a commit with the remedy, and that the status names s.c.
+func (s *scenario) requireBlockage(leader *machine) {
+	s.pinnedMachine = leader
+	_, err := s.writeSession(s.newAppend(s.sessions[0].id), 1)
+	if !isErrorCode(err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE) || !strings.Contains(err.Error(), "free space") {
+		s.fail("the commit returned %v, expected unavailable with the remedy", err)
+	}
+	s.pinnedMachine = nil
+	s.waitUntil("partition_blocked in the status", func() error {
+		status, err := s.getStatus(leader)
+		if err == nil && !slices.ContainsFunc(status.Problems, func(problem *pb.Problem) bool {
+			return problem.Code == "partition_blocked" && strings.Contains(problem.Message, s.c.address+" is full")
+		}) {
+			return fmt.Errorf("the problems are %v", status.Problems)
+		}
+		return err
+	})
+}
+
+func TestBlockedLeaderServesReadsAndResumes(t *testing.T) {
+	for _, remedy := range []string{"free space", "third voter"} {
+		t.Run(remedy, func(t *testing.T) {
+			runScenario(t, useSmallDisksWithWholeReserve, func(s *scenario) {
+				defer s.c.disk.SetCapacity(0)
+				pending, restart := s.blockLeader()
+				s.readAllSessions()
+				s.store.outageCount--
+				s.sleep(10 * time.Second)
+				s.requireBlockage(s.a)
+				s.readAllSessions()
+				if remedy == "free space" {
+					s.c.disk.SetCapacity(0)
+					defer restart()
+				} else {
+					restart()
+				}
+				s.requireWrite(pending)
+				s.requireFlush()
+				s.commitToAllSessions()
+			})
+		})
+	}
 }

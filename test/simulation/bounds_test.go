@@ -17,8 +17,8 @@ import (
 // oversizedEntrySize is that of a manifest edit with a million keys.
 const oversizedEntrySize = 72_000_000
 
-// appendToStoppedLog adds uncommitted entries to the first partition's log on a machine that is down.
-func (m *machine) appendToStoppedLog(contents ...[]byte) error {
+// editStoppedLog calls edit with the log of a machine that is down.
+func (m *machine) editStoppedLog(edit func(*logstore.Store)) error {
 	proof := &replication.DiskProof{OpenFile: func(uint64) replication.PositionFile { return &m.positionFile }}
 	process := m.sim.scheduler.NewProcess("log editor")
 	defer process.Kill()
@@ -29,14 +29,21 @@ func (m *machine) appendToStoppedLog(contents ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	log := store.Groups()[0]
-	index, _ := log.LastIndex()
-	term, _ := log.Term(index)
-	for _, data := range contents {
-		index++
-		log.Append(nil, []*raftpb.Entry{{Term: new(term), Index: new(index), Data: data}})
-	}
+	edit(store)
 	return store.Close()
+}
+
+// appendToStoppedLog adds uncommitted entries to the first partition's log on a machine that is down.
+func (m *machine) appendToStoppedLog(contents ...[]byte) error {
+	return m.editStoppedLog(func(store *logstore.Store) {
+		log := store.Groups()[0]
+		index, _ := log.LastIndex()
+		term, _ := log.Term(index)
+		for _, data := range contents {
+			index++
+			log.Append(nil, []*raftpb.Entry{{Term: new(term), Index: new(index), Data: data}})
+		}
+	})
 }
 
 // With C down, only A can be elected, because its log is the longest.

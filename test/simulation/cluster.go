@@ -120,6 +120,8 @@ type simulatedCluster struct {
 	responseLossProbability float64
 	lastCommitNumber        int
 	lastMarker              marker
+	// unpublishedSnapshotIndexes has, by group ID, the checkpoints that a test has written as release 0.4.0 did.
+	unpublishedSnapshotIndexes map[uint64]uint64
 }
 
 // RunSeed runs a random workload under random faults, ends the faults, and returns an error if the
@@ -167,11 +169,12 @@ func runScriptWithin(
 		},
 		store: &objectStore{
 			scheduler: scheduler, random: random, content: memstore.New(), pendingCounts: map[string]int{},
-			latePuts: map[string]time.Duration{},
-			latency:  random.drawDuration(2*time.Millisecond, 60*time.Millisecond),
+			latePuts: map[string]time.Duration{}, wasStored: map[string]bool{},
+			latency: random.drawDuration(2*time.Millisecond, 60*time.Millisecond),
 		},
 	}
 	sim.logger = sim.newLogger("simulation")
+	sim.network.checkFrame = newCheckpointChecker(sim).checkSender
 	var violation error
 	err := scheduler.Run(limit, func(main *simsched.Process) {
 		sim.main, sim.result, sim.workload = main, sched.NewFuture[struct{}](main), sched.NewGroup(main, 0)

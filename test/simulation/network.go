@@ -35,8 +35,8 @@ type network struct {
 	sendDelays map[string]time.Duration
 	// blockCounts holds the number of partitions that block each link.
 	blockCounts map[link]int
-	// hasUncommittedSnapshot is true once a blocked leader has sent a snapshot.
-	hasUncommittedSnapshot bool
+	// checkFrame inspects the sender of each replication frame.
+	checkFrame func(address string, frame *rpb.Frame)
 	// filterFrame, unless nil, may edit each replication frame as it is sent. It returns false to lose the frame.
 	filterFrame func(route link, frame *rpb.Frame) bool
 	// dropsControlMessage, unless nil, returns true to lose a message of the control channel.
@@ -101,21 +101,17 @@ func (e *endpoint) SetHandler(channel transport.Channel, handler transport.Handl
 	e.handlers[channel] = handler
 }
 
-func isUncommittedSnapshot(message *rpb.RaftMessage) bool {
-	return string(message.Context) == "uncommitted"
-}
-
 // Send implements transport.Network.
 func (e *endpoint) Send(channel transport.Channel, address string, message transport.Message) {
 	if e.isClosed {
 		return
 	}
 	frame, isFrame := message.(*rpb.Frame)
+	if isFrame {
+		e.network.checkFrame(e.address, frame)
+	}
 	if filter := e.network.filterFrame; isFrame && filter != nil && !filter(link{e.address, address}, frame) {
 		return
-	}
-	if slices.ContainsFunc(frame.GetMessages(), isUncommittedSnapshot) {
-		e.network.hasUncommittedSnapshot = true
 	}
 	control, isControl := message.(*controllerpb.ControlMessage)
 	if isDropped := e.network.dropsControlMessage; isControl && isDropped != nil && isDropped(control) {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -37,7 +37,7 @@ func TestRecoverFromBucketPublishesForUnverifiedSurvivor(t *testing.T) {
 
 func checkSurvivorsSnapshot(t *testing.T, listingLatency time.Duration, isWitnessVerified bool) {
 	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
-		_, restartB := s.blockLeader()
+		restartB := s.commitWithoutB()
 		committedVersion := s.requireFirstSessionStat().Version
 		s.installUnpublishedSnapshot()
 		restartA := s.a.holdDown(true)
@@ -53,7 +53,6 @@ func checkSurvivorsSnapshot(t *testing.T, listingLatency time.Duration, isWitnes
 			}
 			return storeOutcome{effectDelay: listingLatency / 2, responseDelay: listingLatency}
 		}
-		s.c.disk.SetCapacity(0)
 		if !isWitnessVerified {
 			s.c.holdDown(false)()
 			s.sleep(5 * time.Second)
@@ -82,8 +81,7 @@ func (s storedSessions) checkVersion(sessionID string, version uint64) error {
 // The logs of s.c and s.a end with the same entry, but only the latter has the writes.
 func TestExtractionReadsEntriesOfUnpublishedSnapshot(t *testing.T) {
 	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		_, restartB := s.blockLeader()
+		restartB := s.commitWithoutB()
 		defer restartB()
 		committedVersion := s.requireFirstSessionStat().Version
 		s.installUnpublishedSnapshot()
@@ -94,48 +92,10 @@ func TestExtractionReadsEntriesOfUnpublishedSnapshot(t *testing.T) {
 	})
 }
 
-// A restore would otherwise lack commits that no remaining log has.
-func TestVoterWithoutLeaderPublishesItsSnapshot(t *testing.T) {
+// No log records this publication, as none did that by a voter of release 0.4.0.
+func TestPublicationCompletesExtraction(t *testing.T) {
 	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		_, restartB := s.blockLeader()
-		defer restartB()
-		committedVersion := s.requireFirstSessionStat().Version
-		s.installUnpublishedSnapshot()
-		defer s.a.holdDown(false)()
-		if s.random.drawChance(0.5) {
-			s.c.holdDown(false)()
-		}
-		s.store.intercept = nil
-		s.waitUntil("the publication", func() error {
-			return s.readBucket().checkVersion(s.sessions[0].id, committedVersion)
-		})
-	})
-}
-
-// hideObjects deletes the data objects until restore is called, as a failover to a lagging copy of the store does.
-func (s *scenario) hideObjects() (restore func()) {
-	ctx, store := context.Background(), s.store.content
-	keys := s.listKeys(format.ObjectPrefix)
-	contents := make([][]byte, len(keys))
-	for index, key := range keys {
-		var err error
-		contents[index], err = store.Get(ctx, key, 0, objstore.WholeObject)
-		s.requireSuccess(err)
-	}
-	s.requireSuccess(store.Delete(ctx, keys))
-	return func() {
-		for index, key := range keys {
-			s.requireSuccess(store.Put(ctx, key, contents[index]))
-		}
-	}
-}
-
-// No log records the voter's publication.
-func TestRetriedPublicationCompletesExtraction(t *testing.T) {
-	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
-		defer s.c.disk.SetCapacity(0)
-		_, restartB := s.blockLeader()
+		restartB := s.commitWithoutB()
 		defer restartB()
 		s.installUnpublishedSnapshot()
 		defer s.a.holdDown(false)()
@@ -151,12 +111,92 @@ func TestRetriedPublicationCompletesExtraction(t *testing.T) {
 				return nil
 			})
 		}
-		restoreObjects := s.hideObjects()
-		s.sleep(time.Minute)
-		s.store.intercept = nil
-		s.sleep(10 * time.Second)
 		s.requireSuccess(checkCompleteness(false))
-		restoreObjects()
-		s.waitUntil("a complete extraction", func() error { return checkCompleteness(true) })
+		_, _, manifest, err := readCheckpoint(s.getFirstReplica(s.c).Log())
+		s.requireSuccess(err)
+		s.requireSuccess(bucket.PublishPendingManifest(context.Background(), s.main, s.store.content, manifest))
+		s.requireSuccess(checkCompleteness(true))
+		s.store.intercept = nil
+	})
+}
+
+func TestUnpublishedSnapshotSurvivesLossOfLeader(t *testing.T) {
+	runScenario(t, useSmallDisks, func(s *scenario) {
+		restart := s.commitWithoutB()
+		s.installUnpublishedSnapshot()
+		defer s.a.holdDown(true)()
+		s.store.intercept = nil
+		restart()
+		s.requireFlush()
+		s.readAllSessions()
+		s.commitToAllSessions()
+	})
+}
+
+func TestRecoverKeepsCommitsOfUnpublishedSnapshot(t *testing.T) {
+	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
+		restart := s.commitWithoutB()
+		s.installUnpublishedSnapshot()
+		s.a, s.c = s.c, s.a
+		s.emptyFollowerDisks()
+		restart()
+		s.a.disk.SetCapacity(0)
+		s.store.intercept = nil
+		s.requireSuccess(s.recoverWithoutFollowers())
+		s.readAllSessions()
+	})
+}
+
+func TestUnpublishedSnapshotConfirmsNoFlush(t *testing.T) {
+	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
+		restart := s.commitWithoutB()
+		s.installUnpublishedSnapshot()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: strings.HasPrefix(call.key, format.ManifestPrefix)}
+		}
+		defer s.a.holdDown(false)()
+		restart()
+		for range 2 {
+			isFlushed := s.requireFirstSessionStat().Flushed
+			if err := s.flushSessions(s.sessions[0].id, 3); err == nil || isFlushed {
+				s.fail("the flush returned %v and stat flushed=%t, expected an error and false", err, isFlushed)
+			}
+			s.b.holdDown(false)()
+			s.c.holdDown(false)()
+		}
+		s.store.intercept = nil
+		s.requireFlush()
+		if !s.requireFirstSessionStat().Flushed {
+			s.fail("stat did not return flushed after a flush")
+		}
+	})
+}
+
+func TestUnpublishedSnapshotIsNotReportedAsLostManifest(t *testing.T) {
+	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
+		const warning = "the published manifest is missing"
+		restart := s.commitWithoutB()
+		s.installUnpublishedSnapshot()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: strings.HasPrefix(call.key, format.ManifestPrefix)}
+		}
+		defer s.a.holdDown(false)()
+		restart()
+		var log strings.Builder
+		s.logOutput = &log // Each node uses it from its next start on.
+		s.b.holdDown(false)()
+		s.c.holdDown(false)()
+		s.sleep(20 * time.Second) // The calls of the stopped leader end.
+		s.store.intercept = nil
+		s.requireFlush()
+		if strings.Contains(log.String(), warning) {
+			s.fail("a node has logged %q, although the bucket has lost nothing", warning)
+		}
+		s.sleep(time.Minute)
+		s.removeObjects(format.ManifestPrefix)
+		s.requireFlush()
+		if !strings.Contains(log.String(), warning) {
+			s.fail("no node has logged %q after the loss of all manifests", warning)
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
@@ -51,14 +52,13 @@ func (s *scenario) deleteUnpublishedIndexFiles() {
 		}))
 }
 
-// Only s.a and s.c have synced the commit, and s.c then replaces it by a snapshot.
+// Only s.a and s.c have synced the commit, and release 0.4.0 has replaced it on s.c by a snapshot.
 func TestExtractionHasCommitThatFullVoterHasDropped(t *testing.T) {
 	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
-		g, sessionID := s.selectGroup(0), s.sessions[0].id
+		sessionID := s.sessions[0].id
 		s.commitToAllSessions()
 		s.requireFlush()
 		defer s.b.holdDown(false)()
-		s.store.outageCount++
 		request, removal := s.newAppend(sessionID), drawElement(s.random, "", "delete", "truncation", "trim")
 		switch removal {
 		case "delete":
@@ -69,15 +69,7 @@ func TestExtractionHasCommitThatFullVoterHasDropped(t *testing.T) {
 			request.commit.TrimBefore = new(uint64(1))
 		}
 		version := s.requireWrite(request).GetCommit().GetVersion()
-		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 }
-		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
-		defer restartB()
-		defer freeDisks()
-		s.waitUntilBlocked(s.a)
 		s.installUnpublishedSnapshot()
-		if *checksKnownBugs {
-			s.deleteUnpublishedIndexFiles() // restore-misses-snapshot-of-stopped-voter
-		}
 		sessions, hasRemoval := s.extractWithStore(s.c, s.b)
 		s.requireSuccess(sessions.checkVersion(sessionID, version))
 		if hasRemoval != (removal != "") {
@@ -87,6 +79,30 @@ func TestExtractionHasCommitThatFullVoterHasDropped(t *testing.T) {
 			s.fail("the %d commits from the objects differ from the %d from the leader's log",
 				len(sessions[sessionID]), len(expected[sessionID]))
 		}
+		s.store.intercept = nil
+	})
+}
+
+// The leader's disk is lost while no manifest can be published, and a restored cluster collects the objects.
+func TestFullVoterKeepsCommitsUntilTheirPublication(t *testing.T) {
+	runScenario(t, useSmallDisksAndManyProposals, func(s *scenario) {
+		g, sessionID := s.selectGroup(0), s.sessions[0].id
+		s.commitToAllSessions()
+		s.requireFlush()
+		defer s.b.holdDown(false)()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut(format.ManifestPrefix)}
+		}
+		version := s.requireWrite(s.newAppend(sessionID)).GetCommit().GetVersion()
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return len(message.Entries) == 0 }
+		restartB, freeDisks := g.exceedQuorumCapacity(s.c)
+		defer restartB()
+		defer freeDisks()
+		s.waitUntilBlocked(s.a)
+		s.sleep(20 * time.Second)
+		s.deleteUnpublishedIndexFiles()
+		sessions, _ := s.extractWithStore(s.c, s.b)
+		s.requireSuccess(sessions.checkVersion(sessionID, version))
 		s.store.intercept = nil
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 var errStoreFault = errors.New("injected object store fault")
@@ -46,6 +47,8 @@ type objectStore struct {
 	pendingCounts map[string]int
 	// latePuts holds the PUTs that take effect after their failure, and when they do.
 	latePuts map[string]time.Duration
+	// wasStored holds the manifests whose PUT has taken effect.
+	wasStored map[string]bool
 	// unreadableKey is empty, or a key whose GETs fail with the status 500.
 	unreadableKey string
 	// intercept, unless nil, decides each call for which it returns a nonzero outcome.
@@ -137,7 +140,12 @@ func (c *storeClient) Put(ctx context.Context, key string, data []byte) error {
 	if limit, isLimited := c.maxPutSizes[c.address]; isLimited && len(data) > limit {
 		return c.runCall(ctx, "put", key, func(context.Context) error { return errStoreFault })
 	}
-	return c.runCall(ctx, "put", key, func(ctx context.Context) error { return c.content.Put(ctx, key, data) })
+	return c.runCall(ctx, "put", key, func(ctx context.Context) error {
+		if _, isManifest := format.ParseManifestKey(key); isManifest {
+			c.wasStored[key] = true
+		}
+		return c.content.Put(ctx, key, data)
+	})
 }
 
 // Get implements objstore.Store.

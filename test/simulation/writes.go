@@ -12,8 +12,6 @@ import (
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -162,23 +160,11 @@ func (sim *simulatedCluster) checkSyncedCopies(acknowledged *attempt) {
 				copyCount++
 			}
 		}
-		isDurable := copyCount >= 2 || copyCount == 1 && sim.network.hasUncommittedSnapshot && sim.isPublished(value)
-		if !isDurable {
+		if copyCount < 2 {
 			sim.fail("%s: a commit to %q was acknowledged while %d disks had synced it",
 				history.PropertyDurability, acknowledged.request.getSessionID(), copyCount)
 		}
 	}
-}
-
-// isPublished reports whether an export of the bucket has the message with value.
-func (sim *simulatedCluster) isPublished(value marker) (isFound bool) {
-	findValue := func(_ string, commit format.Commit) error {
-		isFound = isFound || slices.Contains(slices.Collect(findMarkers(commit.Payload)), value)
-		return nil
-	}
-	// A damaged session is not exported, so its messages count as unpublished.
-	_ = bucket.Export(context.Background(), sim.main, sim.store.content, bucket.ExportOptions{}, findValue)
-	return isFound
 }
 
 // writeSession retries request up to attemptLimit times. Without a commit ID it does not retry an

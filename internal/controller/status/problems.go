@@ -38,6 +38,9 @@ var problemKinds = []problemKind{
 	{"bucket_behind_log", "The bucket is an older copy, so partitions neither flush nor delete",
 		"Correct --store, or copy the missing objects into the bucket. Commits continue until the buffer is full."},
 	{"partition_unavailable", "Partitions without a leader refuse commits and reads", recoverAction},
+	{"partition_blocked", "Partitions whose quorum needs a full disk neither commit nor flush",
+		"Free space on the full disk or enlarge it, or start the missing node. The partitions then resume by " +
+			"themselves. Delete nothing under wal."},
 	{"data_damaged", "Objects in the bucket are damaged or missing, so reads fail with data_loss", damageAction},
 	{
 		"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; " +
@@ -217,6 +220,11 @@ func (f findings) inspectReplicas(input Input, group *clustermap.Group) {
 func (f findings) inspectLeader(input Input, group *clustermap.Group) {
 	name, leader := clustermap.FormatGroupID(group.FirstHash), input.Observations.GetLeaderReport(group)
 	f.inspectMaintenance(name, leader)
+	for _, member := range group.Membership.GetMembers() {
+		if slices.Contains(leader.GetFullNodeIds(), member.NodeId) {
+			f.addGroup("partition_blocked", name, input.Map.GetMemberAddress(member)+" is full")
+		}
+	}
 	if leader.GetDivergence() != "" {
 		f.addSubject("log_behind_bucket", name, "%s (%s; %d unflushed bytes)",
 			name, leader.Divergence, leader.GetUsage().GetBufferedBytes())

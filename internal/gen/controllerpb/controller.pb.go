@@ -1173,7 +1173,9 @@ type GroupReport struct {
 	LaggingNodeIds []uint64 `protobuf:"fixed64,141,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	// For each of lagging_node_ids, how long this leader has seen it lag.
 	LagDurationsMs []int64 `protobuf:"varint,142,rep,packed,name=lag_durations_ms,json=lagDurationsMs,proto3" json:"lag_durations_ms,omitempty"`
-	StoreError     string  `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	// The voters that the quorum needs, and that have no space for the entries that they lack.
+	FullNodeIds []uint64 `protobuf:"fixed64,144,rep,packed,name=full_node_ids,json=fullNodeIds,proto3" json:"full_node_ids,omitempty"`
+	StoreError  string   `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// A split would not divide the load: one session has most of it, or the leader has not flushed yet.
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
 	// The partition needs, or has yet to delete, objects of an ancestor that hold messages or session IDs.
@@ -1378,6 +1380,13 @@ func (x *GroupReport) GetLaggingNodeIds() []uint64 {
 func (x *GroupReport) GetLagDurationsMs() []int64 {
 	if x != nil {
 		return x.LagDurationsMs
+	}
+	return nil
+}
+
+func (x *GroupReport) GetFullNodeIds() []uint64 {
+	if x != nil {
+		return x.FullNodeIds
 	}
 	return nil
 }
@@ -3328,7 +3337,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\x9a\v\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xbf\v\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -3359,7 +3368,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vreads_per_s\x18d \x01(\x01R\treadsPerS\x12(\n" +
 	"\x10unready_node_ids\x18e \x03(\x06R\x0eunreadyNodeIds\x12)\n" +
 	"\x10lagging_node_ids\x18\x8d\x01 \x03(\x06R\x0elaggingNodeIds\x12)\n" +
-	"\x10lag_durations_ms\x18\x8e\x01 \x03(\x03R\x0elagDurationsMs\x12\x1f\n" +
+	"\x10lag_durations_ms\x18\x8e\x01 \x03(\x03R\x0elagDurationsMs\x12#\n" +
+	"\rfull_node_ids\x18\x90\x01 \x03(\x06R\vfullNodeIds\x12\x1f\n" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +

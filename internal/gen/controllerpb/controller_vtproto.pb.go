@@ -417,6 +417,11 @@ func (m *GroupReport) CloneVT() *GroupReport {
 		copy(tmpContainer, rhs)
 		r.LagDurationsMs = tmpContainer
 	}
+	if rhs := m.FullNodeIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FullNodeIds = tmpContainer
+	}
 	if rhs := m.Damage; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *qcommitv1.BucketDamage
@@ -2065,6 +2070,17 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.FullNodeIds) > 0 {
+		for iNdEx := len(m.FullNodeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FullNodeIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FullNodeIds)*8))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.DisconnectedNodeIds) > 0 {
 		for iNdEx := len(m.DisconnectedNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -4818,6 +4834,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if len(m.DisconnectedNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DisconnectedNodeIds)*8)) + len(m.DisconnectedNodeIds)*8
+	}
+	if len(m.FullNodeIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.FullNodeIds)*8)) + len(m.FullNodeIds)*8
 	}
 	if m.IsManifestStored {
 		n += 3
@@ -8705,6 +8724,58 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisconnectedNodeIds", wireType)
+			}
+		case 144:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FullNodeIds = append(m.FullNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FullNodeIds) == 0 {
+					m.FullNodeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FullNodeIds = append(m.FullNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullNodeIds", wireType)
 			}
 		case 160:
 			if wireType != 0 {
@@ -15784,6 +15855,58 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisconnectedNodeIds", wireType)
+			}
+		case 144:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FullNodeIds = append(m.FullNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FullNodeIds) == 0 {
+					m.FullNodeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FullNodeIds = append(m.FullNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullNodeIds", wireType)
 			}
 		case 160:
 			if wireType != 0 {

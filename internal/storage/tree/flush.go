@@ -48,7 +48,7 @@ type FlushInput struct {
 	// OldestDeleteTime is 0 unless the file of this or an older section can have a deleted session's ID
 	// or removed metadata.
 	OldestDeleteTime int64
-	// IsUncommitted is true if another leader can still replace log entries up to FlushedIndex.
+	// IsUncommitted writes the file that release 0.4.0 stored beside a full voter. Only tests of its readers set it.
 	IsUncommitted bool
 }
 

@@ -7,7 +7,7 @@ from simulation_seeds import find_failure
 
 def run_scenario(workspace):
     flags = [] if IS_CONTROL else ["-known-bugs"]
-    return find_failure(workspace, "a flush did not happen", "TestBlockedFlushSurvivesCrash", *flags)
+    return find_failure(workspace, "a flush did not happen", "TestBlockedPartitionSurvivesCrash", *flags)
 
 
 run_script(run_scenario)
