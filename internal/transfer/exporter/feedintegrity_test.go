@@ -146,3 +146,22 @@ func TestFeedDeliversMergedRunWithOutdatedLastVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedRunAfterRollbackHidesNoDelete(t *testing.T) {
+	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+		appendAndFlush(c, "kept")
+		consumer.requireConvergence()
+		rollBack := consumer.snapshotCursor()
+		appendAndFlush(c, "later")
+		consumer.requireConvergence()
+		c.Delete("later")
+		appendAndFlush(c, "kept")
+		rollBack()
+		// This run uses the consumer's last batch number again, and ends before the delete.
+		consumer.options.LastBatch, consumer.crashRecordCount = nil, 1
+		consumer.requireError(errConsumerCrash.Error())
+		compactiontest.RunMaintainers(c, 1)
+		consumer.options.LastBatch, consumer.crashRecordCount = &consumer.lastBatch, 0
+		consumer.requireConvergence()
+	})
+}
