@@ -2,10 +2,14 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,12 +25,16 @@ const (
 	// its overwrite. Each pending file holds two descriptors.
 	maxPendingFileCount = 16
 	pendingSpaceDivisor = 16
+	pendingLinkLayout   = "removed-%016x"
 )
+
+var pendingLinkPattern = regexp.MustCompile(`^removed-[0-9a-f]{16}$`)
 
 var getOverwriteZeros = sync.OnceValue(func() []byte { return NewAlignedBuffer(overwriteStepSize) })
 
 // OverwritingFS overwrites a removed or replaced file with zeros before the filesystem frees its blocks. It starts
-// once the removal is durable and the last File is closed, so nothing reads the zeros.
+// once the removal is durable and the last File is closed, so nothing reads the zeros. Until the zeros are synced, the
+// file keeps a hard link in the root directory, through which the next process finishes the overwrite after a crash.
 type OverwritingFS struct {
 	*Directory
 	logger    *slog.Logger
@@ -36,6 +44,8 @@ type OverwritingFS struct {
 
 	mutex  sync.Mutex // guards the fields below
 	inodes map[inodeID]*openInode
+	// isRemoved has the inodes whose overwrite is due or running.
+	isRemoved map[inodeID]bool
 	// pendingCount and pendingSize cover the closed files that await their overwrite.
 	pendingCount int
 	pendingSize  int64
@@ -52,7 +62,10 @@ type openInode struct {
 // removedFile keeps the blocks of a file allocated.
 type removedFile struct {
 	file, parent *os.File
-	size         int64
+	// linkPath is empty if the filesystem has refused the link.
+	linkPath string
+	id       inodeID
+	size     int64
 }
 
 type trackedFile struct {
@@ -65,9 +78,50 @@ func (f *trackedFile) Close() error {
 	return f.File.Close()
 }
 
-// NewOverwritingFS returns an FS whose FinishOverwrites must precede the end of the process.
+// NewOverwritingFS returns an FS whose FinishOverwrites must precede the end of the process. It resumes the overwrites
+// of a crashed process in the background.
 func NewOverwritingFS(directory *Directory, logger *slog.Logger) *OverwritingFS {
-	return &OverwritingFS{Directory: directory, logger: logger, inodes: map[inodeID]*openInode{}}
+	o := &OverwritingFS{
+		Directory: directory, logger: logger, inodes: map[inodeID]*openInode{}, isRemoved: map[inodeID]bool{},
+	}
+	o.reportFailure(directory.path, o.resumeOverwrites())
+	return o
+}
+
+func (o *OverwritingFS) resumeOverwrites() error {
+	names, err := o.List(".")
+	names = slices.DeleteFunc(names, func(name string) bool { return !pendingLinkPattern.MatchString(name) })
+	if len(names) == 0 {
+		return err
+	}
+	// The crashed process may not have synced its removals, and their directories are unknown.
+	if err := syncDirectoryTree(o.path); err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := o.resolvePath(name)
+		removed, err := openForOverwrite(path, o.path)
+		if err != nil {
+			o.reportFailure(path, err)
+			continue
+		}
+		removed.linkPath = path
+		o.disposeFile(removed)
+	}
+	return nil
+}
+
+// syncDirectoryTree skips the directories that the process may not open, such as lost+found.
+func syncDirectoryTree(root string) error {
+	return fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			err = syncPath(filepath.Join(root, name))
+		}
+		if errors.Is(err, fs.ErrPermission) {
+			return fs.SkipDir
+		}
+		return err
+	})
 }
 
 func statInode(file *os.File) (id inodeID, status unix.Stat_t, err error) {
@@ -88,7 +142,7 @@ func (o *OverwritingFS) Open(name string, flags OpenFlags) (File, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	id, status, err := statInode(handle)
-	if err == nil && status.Nlink == 0 {
+	if err == nil && (status.Nlink == 0 || o.isRemoved[id]) {
 		err = fs.ErrNotExist // A concurrent removal may have started to overwrite it.
 	}
 	if err != nil {
@@ -133,25 +187,44 @@ func (o *OverwritingFS) Remove(name string) error {
 
 // unlinkFile calls unlink, which takes the name path from its file.
 func (o *OverwritingFS) unlinkFile(path string, unlink func() error) error {
-	removed, err := openForOverwrite(path)
+	removed, err := o.retainFile(path)
 	if err != nil {
 		o.reportFailure(path, err)
 		return unlink()
 	}
+	defer o.disposeFile(removed)
+	return unlink()
+}
+
+// retainFile links the file instead of renaming it, so that its replacement by Rename stays atomic.
+func (o *OverwritingFS) retainFile(path string) (*removedFile, error) {
+	linkPath := o.resolvePath(fmt.Sprintf(pendingLinkLayout, rand.Uint64()))
+	if os.Link(path, linkPath) != nil {
+		// A full disk must still be able to remove files. Only a crash then prevents the overwrite.
+		return openForOverwrite(path, filepath.Dir(path))
+	}
+	removed, err := openForOverwrite(linkPath, filepath.Dir(path))
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(linkPath))
+	}
+	removed.linkPath = linkPath
+	return removed, nil
+}
+
+// disposeFile takes the ownership of removed, and overwrites it unless it still has a name.
+func (o *OverwritingFS) disposeFile(removed *removedFile) {
 	freeBytes, _ := o.GetFreeBytes() // After an error, the caller waits.
-	err = unlink()
 	if o.scheduleOverwrite(removed, freeBytes) {
 		o.overwriteFile(removed)
 	}
-	return err
 }
 
-func openForOverwrite(path string) (*removedFile, error) {
+func openForOverwrite(path, parentPath string) (*removedFile, error) {
 	file, err := waitForDescriptor(func() (*os.File, error) { return os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW, 0) })
 	if err != nil {
 		return nil, err
 	}
-	parent, err := waitForDescriptor(func() (*os.File, error) { return os.Open(filepath.Dir(path)) })
+	parent, err := waitForDescriptor(func() (*os.File, error) { return os.Open(parentPath) })
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -163,11 +236,16 @@ func (o *OverwritingFS) scheduleOverwrite(removed *removedFile, freeBytes int64)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	id, status, err := statInode(removed.file)
-	removed.size = status.Size
-	switch inode := o.inodes[id]; {
-	// A remaining link can belong to an operator's copy of the directory.
-	case err != nil || status.Nlink > 0 || inode != nil && inode.removed != nil:
+	removed.id, removed.size = id, status.Size
+	// Another link shows a removal that has failed, or belongs to an operator's copy of the directory.
+	hasOtherLink := status.Nlink > 1 || status.Nlink == 1 && removed.linkPath == ""
+	if err != nil || hasOtherLink || o.isRemoved[id] {
+		removed.removeLink()
 		removed.closeHandles()
+		return false
+	}
+	o.isRemoved[id] = true
+	switch inode := o.inodes[id]; {
 	case inode != nil:
 		inode.removed = removed
 	case o.pendingCount >= maxPendingFileCount || o.pendingSize+removed.size > freeBytes/pendingSpaceDivisor:
@@ -193,7 +271,7 @@ func (o *OverwritingFS) startOverwriteLocked(removed *removedFile) {
 }
 
 func (o *OverwritingFS) overwriteFile(removed *removedFile) {
-	defer removed.closeHandles()
+	defer o.finishRemoval(removed)
 	// Otherwise a power loss could bring the name back, with zeros as its content.
 	err := removed.parent.Sync()
 	_ = bypassPageCache(removed.file) // Buffered writes have the same effect.
@@ -205,6 +283,21 @@ func (o *OverwritingFS) overwriteFile(removed *removedFile) {
 		_, err = removed.file.WriteAt(getOverwriteZeros()[:size], offset)
 	}
 	o.reportFailure(removed.file.Name(), errors.Join(err, syncData(removed.file)))
+}
+
+// finishRemoval updates isRemoved while the inode has no link, and before another file can reuse its number.
+func (o *OverwritingFS) finishRemoval(removed *removedFile) {
+	removed.removeLink()
+	o.mutex.Lock()
+	delete(o.isRemoved, removed.id)
+	o.mutex.Unlock()
+	removed.closeHandles()
+}
+
+func (f *removedFile) removeLink() {
+	if f.linkPath != "" {
+		_ = os.Remove(f.linkPath) // The next start removes a remaining link.
+	}
 }
 
 func (f *removedFile) closeHandles() { _, _ = f.file.Close(), f.parent.Close() }

@@ -77,3 +77,48 @@ func TestRemovedFilesAreOverwritten(t *testing.T) {
 		})
 	}
 }
+
+// The file is open at the crash, so its overwrite has not started.
+func TestNextStartOverwritesFilesThatWereRemovedBeforeACrash(t *testing.T) {
+	const name = "file"
+	content := bytes.Repeat([]byte("message"), 50_000)
+	for testName, test := range map[string]struct{ isReplaced, hasOtherLink bool }{
+		"removal": {}, "replacement": {isReplaced: true}, "removal that the crash has undone": {hasOtherLink: true},
+	} {
+		t.Run(testName, func(t *testing.T) {
+			root := t.TempDir()
+			directory, err := disk.OpenDirectory(root)
+			requireSuccess(t, err)
+			defer directory.Close()
+			crashed := disk.NewOverwritingFS(directory, slog.Default())
+			requireSuccess(t, disk.WriteFileAtomically(crashed, name, content))
+			file, err := crashed.Open(name, 0)
+			requireSuccess(t, err)
+			defer crashed.FinishOverwrites()
+			defer file.Close()
+			if test.isReplaced {
+				requireSuccess(t, disk.WriteFileAtomically(crashed, name, []byte("new")))
+			} else {
+				requireSuccess(t, crashed.Remove(name))
+			}
+			listLinks := func() []string {
+				paths, err := filepath.Glob(filepath.Join(root, "removed-*"))
+				requireSuccess(t, err)
+				return paths
+			}
+			expected := make([]byte, len(content))
+			for _, path := range listLinks() {
+				if test.hasOtherLink {
+					requireSuccess(t, os.Link(path, filepath.Join(root, name)))
+					expected = content
+				}
+			}
+			disk.NewOverwritingFS(directory, slog.Default()).FinishOverwrites()
+			actual := make([]byte, len(content))
+			if _, err := file.ReadAt(actual, 0); err != nil || !bytes.Equal(actual, expected) || listLinks() != nil {
+				t.Errorf("read %.8q... with the error %v and the links %q, expected %.8q... and no link",
+					actual, err, listLinks(), expected)
+			}
+		})
+	}
+}
