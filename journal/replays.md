@@ -49,3 +49,10 @@ random probes of their filters would miss the real cache in the same way.
 
 Appends never read the request table of a session without removals. Those tables could stay in the bucket if the first
 removal fetched the session's part before it is applied.
+
+## Every request consults the tables
+
+Up to release 0.4.0, a plain append to a session without removals skipped the request tables, to save 2 µs (1.3 against 3.2 µs above). Its late retry
+was therefore stored twice, although the runs had its digest. The shortcut is deleted, with its four conditions, and the section above no longer applies.
+Generated IDs never reach the tables. A commit with the caller's own ID can now need one page of each large run that has the session, because those have no
+digest filter. `TestLateRetryOfAppendIsNotStoredAgain` failed before.

@@ -32,8 +32,8 @@ func (p *partition) findIndexedDedupRecord(write *backend.Write, pages tree.Page
 	return flushed.FindDedup(write.DedupKey, write.CommitIDTime)
 }
 
-func (p *partition) isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error) {
-	return isHarmfulReplay(p.getCachedTree(pages), p.backlog.index, write, hasRecentRemoval)
+func (p *partition) isIndexedReplay(write *backend.Write, pages tree.Pages) (bool, error) {
+	return isRememberedRequest(p.getCachedTree(pages), write)
 }
 
 func (p *partition) isCommitIDExpired(idTime int64) bool {

@@ -21,7 +21,7 @@ type committedState interface {
 	isUncertainVersion(version uint64) bool
 	// findIndexedDedupRecord and isIndexedReplay search the spilled memtables and the flushed tree.
 	findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error)
-	isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error)
+	isIndexedReplay(write *backend.Write, pages tree.Pages) (bool, error)
 	// isCommitIDExpired is true if the deduplication record of a commit ID with idTime may have expired.
 	isCommitIDExpired(idTime int64) bool
 	getDedupLoss() *formatpb.DedupLoss

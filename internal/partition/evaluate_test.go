@@ -43,7 +43,7 @@ func (s *fakeState) findIndexedDedupRecord(*backend.Write, tree.Pages) (format.D
 	return format.DedupRecord{}, false, s.dedupError
 }
 
-func (s *fakeState) isIndexedReplay(*backend.Write, tree.Pages, bool) (bool, error) {
+func (s *fakeState) isIndexedReplay(*backend.Write, tree.Pages) (bool, error) {
 	return s.isReplay, nil
 }
 

@@ -10,15 +10,13 @@ import (
 type overlay struct {
 	heads        map[sessionKey]format.Head
 	dedupRecords map[[16]byte]format.DedupRecord
-	// hasRemoval holds the sessions of heads from which a write has removed anything.
-	hasRemoval  map[sessionKey]bool
-	lastVersion uint64
+	lastVersion  uint64
 }
 
 func newOverlay(lastVersion uint64) overlay {
 	return overlay{
 		heads: map[sessionKey]format.Head{}, dedupRecords: map[[16]byte]format.DedupRecord{},
-		hasRemoval: map[sessionKey]bool{}, lastVersion: lastVersion,
+		lastVersion: lastVersion,
 	}
 }
 
@@ -30,16 +28,12 @@ func (o *overlay) addWrite(write *acceptedWrite, r *logentry.Record) {
 		o.heads[write.key] = r.Head.WithMetadata(r.Metadata)
 		o.lastVersion = r.Head.Version
 	}
-	if r.Flags&logentry.HasRemoval != 0 {
-		o.hasRemoval[write.key] = true
-	}
 }
 
 // removeWrite takes an applied write. It keeps the head that a later write to the session has proposed.
 func (o *overlay) removeWrite(write *acceptedWrite) {
 	if o.heads[write.key].Version == write.outcome.Version {
 		delete(o.heads, write.key)
-		delete(o.hasRemoval, write.key)
 	}
 	delete(o.dedupRecords, write.DedupKey)
 }

@@ -21,7 +21,7 @@ func TestOverlayKeepsAHeadUntilItsLastWriteIsApplied(t *testing.T) {
 		o.addWrite(writes[index], &r)
 	}
 	o.removeWrite(writes[0])
-	if head := o.heads[key]; head.Version != 6 || !head.IsDeleted || !o.hasRemoval[key] || len(o.dedupRecords) != 1 {
+	if head := o.heads[key]; head.Version != 6 || !head.IsDeleted || len(o.dedupRecords) != 1 {
 		t.Errorf("the overlay is %+v, expected only the delete with version 6", o)
 	}
 	o.removeWrite(writes[1])

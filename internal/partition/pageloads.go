@@ -138,7 +138,7 @@ func (m *Manager) loadPages(
 			_, _, _ = view.FindDedup(write.DedupKey, write.CommitIDTime)
 		}
 		if write.HasCommitID && write.CommitIDTime == 0 {
-			_, _ = isHarmfulReplay(view, spilled, write, false)
+			_, _ = isRememberedRequest(view, write)
 		}
 	})
 }

@@ -7,21 +7,20 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// A request that has left the deduplication window never restores removed messages or metadata and never removes
-// newer ones. An SDK-generated commit ID is refused by its creation time. For any other ID, the runs
+// A request that has left the deduplication window is never applied again.
+// An SDK-generated commit ID is refused by its creation time. For any other ID, the runs
 // keep a digest until format.ReplayWindow after the removal of the request's last message.
 // See journal/replays.md.
 
-// checkReplay accepts write unless it is a harmful replay. write has the caller's own commit
+// checkReplay accepts write unless it is a replay. write has the caller's own commit
 // ID and no deduplication record, so no memtable has it.
 func (e *evaluator) checkReplay(write queuedWrite) verdict {
-	isReplay, err := e.state.isIndexedReplay(write.Write, write.pages, e.hasRecentRemoval(write.key))
+	isReplay, err := e.state.isIndexedReplay(write.Write, write.pages)
 	if err != nil {
 		return verdict{indexError: err}
 	}
@@ -35,28 +34,9 @@ func (e *evaluator) checkReplay(write queuedWrite) verdict {
 	return newStateErrorVerdict(write, refusal)
 }
 
-// isHarmfulReplay reads no request table in the common case, an append to a session without removals.
-func isHarmfulReplay(
-	flushed *tree.Tree, spilled backlog.Index, write *backend.Write, hasRecentRemoval bool,
-) (bool, error) {
-	if !write.IsDelete && write.TruncateFrom == nil && write.Metadata == nil && !hasRecentRemoval {
-		hasRemoval, err := spilled.HasRemoval(flushed, write.SessionID)
-		if !hasRemoval && err == nil {
-			hasRemoval, err = flushed.HasRemoval(write.SessionHash)
-		}
-		if !hasRemoval {
-			return false, err
-		}
-	}
+// isRememberedRequest needs only the flushed tree, because an unflushed write still has its deduplication record.
+func isRememberedRequest(flushed *tree.Tree, write *backend.Write) (bool, error) {
 	return flushed.HasRequest(write.SessionHash, format.GetRequestDigest(&write.DedupKey, write.Fingerprint))
-}
-
-// hasRecentRemoval covers the proposed writes and the memtables that are not spilled.
-func (e *evaluator) hasRecentRemoval(key sessionKey) bool {
-	return e.overlay.hasRemoval[key] || slices.ContainsFunc(e.state.getMemtables(), func(table *memtable) bool {
-		slot := table.sessions.find(key)
-		return slot != nil && slot.sessionIndex != noSession && table.hasRemoval[slot.sessionIndex]
-	})
 }
 
 // unchainedDelete is the delete of a missing session, with the caller's own commit ID.

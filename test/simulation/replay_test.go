@@ -116,3 +116,15 @@ func TestReplayNeverUndoesOrRepeatsTrimOrTruncation(t *testing.T) {
 		s.requireRefusedReplays(replacement, trimmed, truncated)
 	})
 }
+
+func TestLateRetryOfAppendIsNotStoredAgain(t *testing.T) {
+	runScenario(t, useShortDedupWindow, func(s *scenario) {
+		commit := s.newOpaqueAppend(0, "turn-1")
+		s.requireWrite(commit)
+		s.waitForDedupExpiry()
+		for _, change := range []func(){s.requireFlush, s.loseAllPower, s.restoreCluster} {
+			change()
+			s.requireRefusedReplays(commit)
+		}
+	})
+}

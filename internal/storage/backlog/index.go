@@ -61,15 +61,6 @@ func (x Index) GetHead(flushed *tree.Tree, sessionID string) (head format.Head, 
 	return head, isFound, err
 }
 
-// HasRemoval reports whether an unflushed write may have deleted the session or removed messages.
-func (x Index) HasRemoval(flushed *tree.Tree, sessionID string) (hasRemoval bool, err error) {
-	err = x.visitSessions(flushed, sessionID, func(_ *Table, session storedSession) bool {
-		hasRemoval = session.HasRemoval
-		return !hasRemoval
-	})
-	return hasRemoval, err
-}
-
 // FindDedup returns the result of an earlier write with key. commitIDTime is 0 for an ID without a creation
 // time. An ID that is newer than all of a table's costs no lookup in that table.
 func (x Index) FindDedup(

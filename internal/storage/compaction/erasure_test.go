@@ -147,11 +147,9 @@ func TestPurgedRunRemembersRequestsUntilTheReplayWindowEnds(t *testing.T) {
 func (c *testCluster) isReplay(sessionHash keyspace.SessionHash, digest uint64) bool {
 	current, _ := c.Partitions[0].AcquireTree(context.Background())
 	defer current.Release()
-	hasRemoval, err := current.HasRemoval(sessionHash)
-	c.Check(err)
 	hasRequest, err := current.HasRequest(sessionHash, digest)
 	c.Check(err)
-	return hasRemoval && hasRequest
+	return hasRequest
 }
 
 func TestSplitAfterAPurgeHasEmptiedTheOldestRun(t *testing.T) {

@@ -8,24 +8,6 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// HasRemoval reports whether a flushed delete, trim or truncation may have removed the messages of a
-// remembered request of a session. It reads only local files, and for most sessions only filters.
-func (t *Tree) HasRemoval(sessionHash keyspace.SessionHash) (bool, error) {
-	l := lookupPool.Get().(*lookup)
-	defer lookupPool.Put(l)
-	l.key = format.AppendSessionKey(l.key[:0], sessionHash)
-	for _, reader := range slices.Backward(t.runs) {
-		if reader.Run.Removals == nil {
-			continue
-		}
-		l.cursor.Reset(reader.Content, reader.Run.File, reader.Run.Removals)
-		if l.cursor.Find(l.key, uint64(sessionHash)) || l.cursor.Err != nil {
-			return l.cursor.Err == nil, l.cursor.Err
-		}
-	}
-	return false, nil
-}
-
 // HasRequest reports whether a run remembers the request with digest. It reads only local files.
 func (t *Tree) HasRequest(sessionHash keyspace.SessionHash, digest uint64) (isFound bool, err error) {
 	l := lookupPool.Get().(*lookup)

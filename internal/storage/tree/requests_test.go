@@ -43,14 +43,12 @@ func mergeRequests(c *treetest.Cluster, start, end int, now int64) {
 	c.Check(c.Partitions[0].CommitEdit(context.Background(), edit))
 }
 
-func findRequest(c *treetest.Cluster, sessionHash, digest uint64) (hasRequest, hasRemoval bool) {
+func findRequest(c *treetest.Cluster, sessionHash, digest uint64) bool {
 	current := acquireTree(c)
 	defer current.Release()
 	hasRequest, err := current.HasRequest(keyspace.SessionHash(sessionHash), digest)
 	c.Check(err)
-	hasRemoval, err = current.HasRemoval(keyspace.SessionHash(sessionHash))
-	c.Check(err)
-	return hasRequest, hasRemoval
+	return hasRequest
 }
 
 func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
@@ -92,12 +90,12 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 					mergeRequests(c, start, rapid.IntRange(start+1, runCount).Draw(t, "end"), now)
 				}
 				for _, r := range model {
-					hasRequest, hasRemoval := findRequest(c, r.sessionHash, r.digest)
+					hasRequest := findRequest(c, r.sessionHash, r.digest)
 					if r.removalTime == 0 && !hasRequest ||
-						r.removalTime != 0 && now-r.removalTime <= 30*day && (!hasRequest || !hasRemoval) {
+						r.removalTime != 0 && now-r.removalTime <= 30*day && !hasRequest {
 						t.Fatalf("request %+v is forgotten at %d", r, now)
 					}
-					if hasOther, _ := findRequest(c, r.sessionHash+1, r.digest); hasOther {
+					if hasOther := findRequest(c, r.sessionHash+1, r.digest); hasOther {
 						t.Fatalf("request %+v is found in another session", r)
 					}
 				}
@@ -123,8 +121,8 @@ func TestMergeAfterSplitDropsRequestsOfOtherHalf(t *testing.T) {
 			format.SessionRequests{SessionHash: lastLeftHash + 1, Requests: requests})
 		c.Split(0)
 		mergeRequests(c, 0, 1, day)
-		hasOwn, _ := findRequest(c, lastLeftHash, 1)
-		hasOther, _ := findRequest(c, lastLeftHash+1, 1)
+		hasOwn := findRequest(c, lastLeftHash, 1)
+		hasOther := findRequest(c, lastLeftHash+1, 1)
 		if !hasOwn || hasOther {
 			t.Fatalf("the left half has its own request: %t, and that of the right half: %t", hasOwn, hasOther)
 		}
@@ -135,9 +133,6 @@ func TestMergeAfterSplitDropsRequestsOfOtherHalf(t *testing.T) {
 func BenchmarkRequestLookup(b *testing.B) {
 	const runCount, sessionCount, requestCount = 30, 8, 50 // The tables fit into the page cache.
 	for name, lookUp := range map[string]func(*tree.Tree, uint64) (bool, error){
-		"without removal": func(current *tree.Tree, n uint64) (bool, error) {
-			return current.HasRemoval(keyspace.SessionHash(n%sessionCount | 1))
-		},
 		"with removal": func(current *tree.Tree, n uint64) (bool, error) {
 			return current.HasRequest(keyspace.SessionHash(n%sessionCount), n*0xbf58476d1ce4e5b9+1)
 		},
