@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -36,40 +38,52 @@ type obsoleteFile struct {
 	garbage
 }
 
-// startArchiverLocked starts the next job on archive files. Only one runs at a time, and removals come first,
+// archiver creates, rewrites and removes the archive files of a Store, whose mutex guards its fields.
+type archiver struct {
+	store         *Store
+	archivedBytes prometheus.Counter
+	obsoleteFiles []obsoleteFile
+	isArchiving   bool
+	// hasArchiveVersion is true while the WAL's format version announces archives. archiveSequence is that of the
+	// last record that may refer to one.
+	hasArchiveVersion bool
+	archiveSequence   uint64
+}
+
+// startJobLocked starts the next job on archive files. Only one runs at a time, and removals come first,
 // so none can affect a newer file of the same name.
-func (s *Store) startArchiverLocked(now time.Duration) {
-	if s.isArchiving {
+func (a *archiver) startJobLocked(now time.Duration) {
+	if a.isArchiving {
 		return
 	}
-	job := s.chooseArchiverJobLocked(now)
+	job := a.chooseJobLocked(now)
 	if job == nil {
 		return
 	}
-	s.isArchiving = true
-	s.tasks.Go(func() error {
+	a.isArchiving = true
+	a.store.tasks.Go(func() error {
 		switch err := job(); {
 		case errors.Is(err, syscall.ENOSPC):
-			_ = sched.Sleep(s.ctx, s.options.Runtime, archiveRetryDelay) // It fails only after Close.
+			_ = sched.Sleep(a.store.ctx, a.store.options.Runtime, archiveRetryDelay) // It fails only after Close.
 		case err != nil && !errors.Is(err, errSourceDiscarded) && !errors.Is(err, context.Canceled):
-			s.log.Fail(fmt.Errorf("maintain the archive files: %w", err))
+			a.store.log.Fail(fmt.Errorf("maintain the archive files: %w", err))
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.isArchiving = false
+		a.store.mutex.Lock()
+		defer a.store.mutex.Unlock()
+		a.isArchiving = false
 		return nil
 	})
 }
 
-func (s *Store) chooseArchiverJobLocked(now time.Duration) func() error {
-	if len(s.obsoleteFiles) > 0 {
-		return s.removeObsoleteFiles
+func (a *archiver) chooseJobLocked(now time.Duration) func() error {
+	if len(a.obsoleteFiles) > 0 {
+		return a.removeObsoleteFiles
 	}
 	var erased *Group
 	hasArchives := false
-	for _, group := range s.groups {
+	for _, group := range a.store.groups {
 		hasArchives = hasArchives || len(group.archives) > 0
-		isDue := len(group.archives) > 0 && s.isErasureDue(group.archives[0].garbage, now)
+		isDue := len(group.archives) > 0 && a.store.isErasureDue(group.archives[0].garbage, now)
 		if isDue && (erased == nil || group.ID() < erased.ID()) {
 			erased = group
 		}
@@ -78,44 +92,44 @@ func (s *Store) chooseArchiverJobLocked(now time.Duration) func() error {
 		source, firstIndex := erased.archives[0], erased.image.SnapshotIndex+1
 		return func() error { return erased.rewriteArchive(source, firstIndex) }
 	}
-	if cursors := s.planArchivePassLocked(now); cursors != nil {
-		return func() error { return s.runArchivePass(cursors) }
+	if cursors := a.planArchivePassLocked(now); cursors != nil {
+		return func() error { return a.runArchivePass(cursors) }
 	}
-	hasNewerImage := s.archiveSequence < s.imageSequence && s.imageSequence <= s.log.SyncedSequence()
-	if s.hasArchiveVersion && !hasArchives && hasNewerImage {
-		return func() error { return s.setArchiveVersion(false) }
+	hasNewerImage := a.archiveSequence < a.store.imageSequence && a.store.imageSequence <= a.store.log.SyncedSequence()
+	if a.hasArchiveVersion && !hasArchives && hasNewerImage {
+		return func() error { return a.setArchiveVersion(false) }
 	}
 	return nil
 }
 
 // setArchiveVersion makes a binary without archives refuse the log, or accept it again. Only the running job
 // accesses hasArchiveVersion.
-func (s *Store) setArchiveVersion(hasArchives bool) error {
-	if s.hasArchiveVersion == hasArchives {
+func (a *archiver) setArchiveVersion(hasArchives bool) error {
+	if a.hasArchiveVersion == hasArchives {
 		return nil
 	}
-	err := s.log.SetExternalFiles(hasArchives)
-	s.hasArchiveVersion = hasArchives && err == nil
+	err := a.store.log.SetExternalFiles(hasArchives)
+	a.hasArchiveVersion = hasArchives && err == nil
 	return err
 }
 
 // planArchivePassLocked returns the entries whose archiving empties the oldest segments, or nil.
-func (s *Store) planArchivePassLocked(now time.Duration) (cursors []*readCursor) {
-	passSize := archivePassSegmentCount * s.log.GetSegmentSize()
+func (a *archiver) planArchivePassLocked(now time.Duration) (cursors []*readCursor) {
+	passSize := archivePassSegmentCount * a.store.log.GetSegmentSize()
 	var sources []*segmentUsage
 	var size int64
-	for _, usage := range s.segments[:len(s.segments)-1] {
-		if size >= passSize || now-usage.lastWriteTime < s.options.ArchiveDelay {
+	for _, usage := range a.store.segments[:len(a.store.segments)-1] {
+		if size >= passSize || now-usage.lastWriteTime < a.store.options.ArchiveDelay {
 			break
 		}
 		if usage.liveBytes > 0 && usage.isAppliedLocked() {
 			sources, size = append(sources, usage), size+usage.liveBytes
 		}
 	}
-	if size < passSize || s.log.GetWritableBytes() < 2*size {
+	if size < passSize || a.store.log.GetWritableBytes() < 2*size {
 		return nil
 	}
-	for _, group := range s.listGroupsLocked() {
+	for _, group := range a.store.listGroupsLocked() {
 		cursor := &readCursor{group: group, nextIndex: group.image.getBaseIndex() + 1, readsAll: true}
 		for _, usage := range sources {
 			if bounds := usage.indexRanges[group]; bounds != nil {
@@ -141,30 +155,30 @@ func (u *segmentUsage) isAppliedLocked() bool {
 }
 
 // runArchivePass writes one archive for each cursor. It reads the WAL once for all of them.
-func (s *Store) runArchivePass(cursors []*readCursor) error {
-	if err := s.setArchiveVersion(true); err != nil {
+func (a *archiver) runArchivePass(cursors []*readCursor) error {
+	if err := a.setArchiveVersion(true); err != nil {
 		return err
 	}
 	writers := map[*Group]*archiveWriter{}
 	for _, cursor := range cursors {
 		writer := cursor.group.newArchiveWriter(cursor.nextIndex, cursor.lastIndex)
-		defer s.closeArchiveWriter(writer)
+		defer a.closeArchiveWriter(writer)
 		writers[cursor.group] = writer
 	}
 	reader := readAhead{cursors: slices.Clone(cursors)}
 	for {
-		startTime := s.options.Runtime.Elapsed()
-		s.mutex.Lock()
+		startTime := a.store.options.Runtime.Elapsed()
+		a.store.mutex.Lock()
 		chunk := reader.planChunkLocked(copyStepSize)
-		s.mutex.Unlock()
+		a.store.mutex.Unlock()
 		if chunk == nil {
 			break
 		}
-		size, err := s.archiveChunk(chunk, writers)
+		size, err := a.archiveChunk(chunk, writers)
 		if err != nil {
 			return err
 		}
-		if err := s.paceStep(startTime, size, archiveRateFactor*s.log.GetWriteRate()); err != nil {
+		if err := a.paceStep(startTime, size, archiveRateFactor*a.store.log.GetWriteRate()); err != nil {
 			return err
 		}
 	}
@@ -185,10 +199,10 @@ func (g *Group) newArchiveWriter(firstIndex, lastIndex uint64) *archiveWriter {
 	return newArchiveWriter(g.store.options.FS, id, int(g.store.log.GetSegmentSize()/spansPerSegment))
 }
 
-func (s *Store) archiveChunk(chunk *readChunk, writers map[*Group]*archiveWriter) (size int, err error) {
+func (a *archiver) archiveChunk(chunk *readChunk, writers map[*Group]*archiveWriter) (size int, err error) {
 	var arena mempool.Arena
 	defer arena.Release()
-	stored, readErr := s.readChunkData(&arena, chunk)
+	stored, readErr := a.store.readChunkData(&arena, chunk)
 	for position, entry := range chunk.entries {
 		if readErr != nil {
 			// An entry has moved, is discarded or is damaged. This read distinguishes the three.
@@ -201,17 +215,17 @@ func (s *Store) archiveChunk(chunk *readChunk, writers map[*Group]*archiveWriter
 		writers[entry.group].addEntry(entry.entryType, stored[position])
 		size += len(stored[position])
 	}
-	s.archivedBytes.Add(float64(size))
+	a.archivedBytes.Add(float64(size))
 	return size, nil
 }
 
 // paceStep waits until a step of size bytes that began at startTime has taken its time at bytesPerSecond.
-func (s *Store) paceStep(startTime time.Duration, size int, bytesPerSecond int64) error {
+func (a *archiver) paceStep(startTime time.Duration, size int, bytesPerSecond int64) error {
 	duration := time.Duration(size) * time.Second / time.Duration(max(minimumArchiveRate, bytesPerSecond))
-	if remaining := startTime + duration - s.options.Runtime.Elapsed(); remaining > 0 {
-		return sched.Sleep(s.ctx, s.options.Runtime, remaining)
+	if remaining := startTime + duration - a.store.options.Runtime.Elapsed(); remaining > 0 {
+		return sched.Sleep(a.store.ctx, a.store.options.Runtime, remaining)
 	}
-	return s.ctx.Err()
+	return a.store.ctx.Err()
 }
 
 // installArchive makes a durable file the location of its entries.
@@ -222,7 +236,7 @@ func (g *Group) installArchive(created *archive) {
 	baseIndex := g.image.getBaseIndex()
 	g.archives = append(g.archives, created)
 	if !g.isDeleted && created.lastIndex > baseIndex {
-		s.archiveSequence = g.applyRecordLocked(label{kind: kindArchive, index: created.lastIndex}, nil)
+		s.archiver.archiveSequence = g.applyRecordLocked(label{kind: kindArchive, index: created.lastIndex}, nil)
 		g.discardOldEntriesLocked()
 		s.appendStagedLocked()
 	}
@@ -240,34 +254,35 @@ func (g *Group) discardOldArchivesLocked() {
 		if !isObsolete {
 			return
 		}
-		g.store.obsoleteFiles = append(g.store.obsoleteFiles, obsoleteFile{oldest.getPath(), oldest.garbage})
+		a := &g.store.archiver
+		a.obsoleteFiles = append(a.obsoleteFiles, obsoleteFile{oldest.getPath(), oldest.garbage})
 		g.archives = slices.Delete(g.archives, 0, 1)
 	}
 }
 
 // removeObsoleteFiles first syncs the records that have made the files obsolete.
-func (s *Store) removeObsoleteFiles() error {
-	s.mutex.Lock()
-	files := s.obsoleteFiles
-	s.mutex.Unlock()
-	if err := s.log.WaitUntilSynced(); err != nil {
+func (a *archiver) removeObsoleteFiles() error {
+	a.store.mutex.Lock()
+	files := a.obsoleteFiles
+	a.store.mutex.Unlock()
+	if err := a.store.log.WaitUntilSynced(); err != nil {
 		return err
 	}
 	for _, file := range files {
-		if err := s.options.FS.Remove(file.path); err != nil {
+		if err := a.store.options.FS.Remove(file.path); err != nil {
 			return err
 		}
 		// Discarding blocks delays the syncs of the WAL, and a removed replica leaves thousands of files.
-		if err := sched.Sleep(s.ctx, s.options.Runtime, copyStepInterval); err != nil {
+		if err := sched.Sleep(a.store.ctx, a.store.options.Runtime, copyStepInterval); err != nil {
 			return err
 		}
 	}
-	if err := s.options.FS.SyncDirectory(archiveDirectory); err != nil {
+	if err := a.store.options.FS.SyncDirectory(archiveDirectory); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.obsoleteFiles = s.obsoleteFiles[len(files):]
+	a.store.mutex.Lock()
+	defer a.store.mutex.Unlock()
+	a.obsoleteFiles = a.obsoleteFiles[len(files):]
 	return nil
 }
 
@@ -275,7 +290,7 @@ func (s *Store) removeObsoleteFiles() error {
 func (g *Group) rewriteArchive(source *archive, firstIndex uint64) error {
 	s := g.store
 	writer := g.newArchiveWriter(firstIndex, source.lastIndex)
-	defer s.closeArchiveWriter(writer)
+	defer s.archiver.closeArchiveWriter(writer)
 	if err := g.scanEntries(firstIndex, source.lastIndex, writer.addEntry); err != nil {
 		return err
 	}
@@ -286,7 +301,7 @@ func (g *Group) rewriteArchive(source *archive, firstIndex uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(g.archives) > 0 && g.archives[0] == source {
-		s.obsoleteFiles = append(s.obsoleteFiles, obsoleteFile{source.getPath(), source.garbage})
+		s.archiver.obsoleteFiles = append(s.archiver.obsoleteFiles, obsoleteFile{source.getPath(), source.garbage})
 		g.archives = g.archives[1:]
 	}
 	g.archives = slices.Insert(g.archives, 0, created)
@@ -309,7 +324,7 @@ func (g *Group) scanEntries(firstIndex, lastIndex uint64, visit func(entryType b
 			size += len(entry.Data)
 		}
 		index += uint64(len(entries))
-		if err := g.store.paceStep(startTime, size, minimumArchiveRate); err != nil {
+		if err := g.store.archiver.paceStep(startTime, size, minimumArchiveRate); err != nil {
 			return err
 		}
 	}
@@ -317,8 +332,8 @@ func (g *Group) scanEntries(firstIndex, lastIndex uint64, visit func(entryType b
 }
 
 // closeArchiveWriter fails the log if an unfinished file remains, because only a restart would erase it.
-func (s *Store) closeArchiveWriter(writer *archiveWriter) {
+func (a *archiver) closeArchiveWriter(writer *archiveWriter) {
 	if err := writer.stream.Close(); err != nil {
-		s.log.Fail(fmt.Errorf("remove an unfinished archive: %w", err))
+		a.store.log.Fail(fmt.Errorf("remove an unfinished archive: %w", err))
 	}
 }

@@ -14,13 +14,13 @@ const footerReadCount = 16
 
 // recoverArchives finds the files of all archived entries, and marks the others as obsolete. It reads only
 // their footers, so that its time hardly depends on their size.
-func (s *Store) recoverArchives() error {
-	candidates, names, err := s.listArchives()
+func (a *archiver) recoverArchives() error {
+	candidates, names, err := a.listArchives()
 	if err != nil {
 		return err
 	}
 	neededPaths := map[string]bool{}
-	for _, group := range s.listGroupsLocked() {
+	for _, group := range a.store.listGroupsLocked() {
 		if err := group.openArchives(candidates[group.GetIncarnation()]); err != nil {
 			return err
 		}
@@ -30,15 +30,16 @@ func (s *Store) recoverArchives() error {
 	}
 	for _, name := range names {
 		if path := archiveDirectory + "/" + name; strings.Contains(name, archiveSuffix) && !neededPaths[path] {
-			s.obsoleteFiles = append(s.obsoleteFiles, obsoleteFile{path, garbage{true, s.options.Runtime.Elapsed()}})
+			file := obsoleteFile{path, garbage{true, a.store.options.Runtime.Elapsed()}}
+			a.obsoleteFiles = append(a.obsoleteFiles, file)
 		}
 	}
 	return nil
 }
 
 // listArchives returns the archives by the incarnation of their group, and the names of all files beside them.
-func (s *Store) listArchives() (map[uint64][]archiveID, []string, error) {
-	names, err := s.options.FS.List(archiveDirectory)
+func (a *archiver) listArchives() (map[uint64][]archiveID, []string, error) {
+	names, err := a.store.options.FS.List(archiveDirectory)
 	candidates := map[uint64][]archiveID{}
 	for _, name := range names {
 		if id, isValid := parseArchivePath(archiveDirectory + "/" + name); isValid {
@@ -81,9 +82,9 @@ func (g *Group) openArchives(candidates []archiveID) error {
 
 // startArchiveCheckLocked reads the recovered archives once in the background. Damage stops the store, so the
 // replica is replaced while the other copies are probably intact.
-func (s *Store) startArchiveCheckLocked() {
+func (a *archiver) startArchiveCheckLocked() {
 	var cursors []readCursor
-	for _, group := range s.listGroupsLocked() {
+	for _, group := range a.store.listGroupsLocked() {
 		for _, file := range group.archives {
 			cursors = append(cursors, readCursor{group: group, nextIndex: file.firstIndex, lastIndex: file.lastIndex})
 		}
@@ -91,9 +92,9 @@ func (s *Store) startArchiveCheckLocked() {
 	if len(cursors) == 0 {
 		return
 	}
-	s.tasks.Go(func() error {
+	a.store.tasks.Go(func() error {
 		for _, cursor := range cursors {
-			if s.ctx.Err() != nil {
+			if a.store.ctx.Err() != nil {
 				break
 			}
 			firstIndex, _ := cursor.group.FirstIndex() // It never fails.

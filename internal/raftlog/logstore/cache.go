@@ -52,7 +52,7 @@ func (g *Group) releaseAppliedDataLocked() {
 			return
 		}
 		if !g.retainsData {
-			g.store.pinOrDropDataLocked(entry)
+			g.store.pins.pinOrDropDataLocked(entry)
 		} else if len(entry.data) > 0 {
 			g.store.cache.addEntryLocked(g, index, entry)
 		}
@@ -60,23 +60,26 @@ func (g *Group) releaseAppliedDataLocked() {
 	}
 }
 
+// pinBudget bounds the size of the data that Store.SetPinLimit keeps in memory.
+type pinBudget struct{ size, limit int64 }
+
 // SetPinLimit keeps up to limit bytes in memory of the entries that are applied without retain from now on. Each stays
 // until it is unpinned, discarded or archived. The entries of all groups are interleaved in the WAL, so reading those
 // of one group from the disk would read those of all the others too.
 func (s *Store) SetPinLimit(limit int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pinLimit = limit
+	s.pins.limit = limit
 }
 
-func (s *Store) pinOrDropDataLocked(entry *storedEntry) {
+func (b *pinBudget) pinOrDropDataLocked(entry *storedEntry) {
 	size := int64(entry.dataLength)
-	if !entry.isInMemory() || s.pinnedSize+size > s.pinLimit {
+	if !entry.isInMemory() || b.size+size > b.limit {
 		entry.data = nil
 		return
 	}
 	entry.isPinned = true
-	s.pinnedSize += size
+	b.size += size
 }
 
 // UnpinEntries drops the data that SetPinLimit has kept for the entries up to lastIndex.
@@ -87,13 +90,13 @@ func (g *Group) UnpinEntries(lastIndex uint64) {
 		if g.image.getBaseIndex()+uint64(offset) >= lastIndex {
 			return
 		}
-		g.store.unpinEntryLocked(&g.entries[offset])
+		g.store.pins.unpinEntryLocked(&g.entries[offset])
 	}
 }
 
-func (s *Store) unpinEntryLocked(entry *storedEntry) {
+func (b *pinBudget) unpinEntryLocked(entry *storedEntry) {
 	if entry.isPinned {
 		entry.data, entry.isPinned = nil, false
-		s.pinnedSize -= int64(entry.dataLength)
+		b.size -= int64(entry.dataLength)
 	}
 }

@@ -57,7 +57,9 @@ func (s *Store) hasGarbage(cutoff time.Duration) bool {
 		}
 	}
 	return slices.ContainsFunc(s.segments, func(usage *segmentUsage) bool { return usage.hadGarbageAt(cutoff) }) ||
-		slices.ContainsFunc(s.obsoleteFiles, func(file obsoleteFile) bool { return file.hadGarbageAt(cutoff) })
+		slices.ContainsFunc(s.archiver.obsoleteFiles, func(file obsoleteFile) bool {
+			return file.hadGarbageAt(cutoff)
+		})
 }
 
 // GetCreatedGroupCount returns the number of groups that were recovered or created, including deleted ones.

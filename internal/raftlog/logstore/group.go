@@ -41,7 +41,7 @@ type storedEntry struct {
 	sequence   uint64 // of the newest record with this entry
 	dataLength uint32
 	entryType  byte
-	isPinned   bool // dataLength counts toward Store.pinnedSize
+	isPinned   bool // dataLength counts toward Store.pins
 }
 
 func (e *storedEntry) isInMemory() bool { return len(e.data) == int(e.dataLength) }

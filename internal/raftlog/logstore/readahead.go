@@ -60,7 +60,7 @@ func (s *Store) StartReadAhead() {
 		s.readAhead.cursors = append(s.readAhead.cursors, &readCursor{group: group, lastIndex: group.readAheadIndex})
 	}
 	s.advanceReadAheadLocked()
-	s.startArchiveCheckLocked()
+	s.archiver.startArchiveCheckLocked()
 }
 
 func (g *Group) getReplayedIndexLocked() uint64 { return max(g.appliedIndex, g.image.SnapshotIndex) }

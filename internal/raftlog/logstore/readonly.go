@@ -63,7 +63,7 @@ func (r *ReadOnlyStore) replayIntactRecords(recovery *wal.Recovery) error {
 	if err := s.locateIntactEntries(recovery, recovery.LastSequence); err != nil {
 		return err
 	}
-	candidates, _, err := s.listArchives()
+	candidates, _, err := s.archiver.listArchives()
 	for _, group := range s.listGroupsLocked() {
 		if group.openArchives(candidates[group.GetIncarnation()]) != nil {
 			group.archives = nil // ReadIntactEntries reports the archived entries as damaged.

@@ -72,7 +72,7 @@ func (s *Store) discardEntriesLocked(entries []storedEntry) {
 		if entry.segment != nil {
 			entry.segment.removeEntry(entry, s.lastSequence, now)
 		}
-		s.unpinEntryLocked(entry)
+		s.pins.unpinEntryLocked(entry)
 	}
 	clear(entries)
 }
@@ -180,6 +180,6 @@ func (s *Store) Maintain() {
 	}
 	s.log.Submit()
 	s.startCopyLocked(now)
-	s.startArchiverLocked(now)
+	s.archiver.startJobLocked(now)
 	s.advanceReadAheadLocked() // A snapshot or a deletion may have discarded its entries.
 }

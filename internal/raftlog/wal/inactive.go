@@ -20,9 +20,9 @@ const (
 )
 
 // allocatePathLocked returns a name that no file has.
-func (l *Log) allocatePathLocked(suffix string) string {
-	l.pool.lastFileID++
-	return fmt.Sprintf("%s/%08d%s", directoryName, l.pool.lastFileID, suffix)
+func (p *segmentPool) allocatePathLocked(suffix string) string {
+	p.lastFileID++
+	return fmt.Sprintf("%s/%08d%s", directoryName, p.lastFileID, suffix)
 }
 
 // chooseSpareToRenameLocked returns an inactive spare to reactivate, a usable one to deactivate, or nil.
@@ -70,7 +70,7 @@ func (m *maintainer) renameSpare() (madeProgress bool, err error) {
 		suffix = segmentSuffix
 	}
 	spare.isInactive = true
-	path := m.allocatePathLocked(suffix)
+	path := m.pool.allocatePathLocked(suffix)
 	m.mutex.Unlock()
 
 	// After a failure the spare counts as inactive, which is safe under either name.

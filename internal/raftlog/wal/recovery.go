@@ -34,10 +34,12 @@ type SegmentInfo struct {
 }
 
 func (l *Log) recoverState() (*Recovery, error) {
-	if err := l.openFiles(); err != nil {
+	control, err := l.pool.openFiles(l.options.FS, l.options.Runtime)
+	if err != nil {
 		return nil, err
 	}
-	headersByFile, err := l.scanSegments()
+	l.control, l.salt = control, control.state.salt
+	headersByFile, err := l.pool.scanSegments(l.options.Runtime, l.salt)
 	if err != nil {
 		return nil, err
 	}
@@ -72,18 +74,18 @@ func (l *Log) recoverState() (*Recovery, error) {
 	return recovery, l.measureFreeDiskBytes()
 }
 
-func (l *Log) openFiles() error {
-	filesystem := l.options.FS
+// openFiles adds the directory's segments to the pool, and returns the control file, which it creates in a new log.
+func (p *segmentPool) openFiles(filesystem disk.FS, runtime sched.Runtime) (*controlFile, error) {
 	if err := filesystem.MakeDirectory(directoryName); err != nil {
-		return err
+		return nil, err
 	}
 	// The previous process may have stopped with unsynced directory updates.
 	if err := filesystem.SyncDirectory(directoryName); err != nil {
-		return err
+		return nil, err
 	}
 	names, err := filesystem.List(directoryName)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hasControlFile := false
 	for _, name := range names {
@@ -97,34 +99,29 @@ func (l *Log) openFiles() error {
 		}
 		file, err := filesystem.Open(path, disk.Direct)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		l.pool.segments = append(l.pool.segments, &segment{path: path, file: file, isInactive: isInactive})
-		l.pool.lastFileID = max(l.pool.lastFileID, fileID)
+		p.segments = append(p.segments, &segment{path: path, file: file, isInactive: isInactive})
+		p.lastFileID = max(p.lastFileID, fileID)
 	}
-	if !hasControlFile && len(l.pool.segments) == 0 {
-		if err := createControlFile(filesystem, l.options.Runtime.Uint64()); err != nil {
-			return err
+	if !hasControlFile && len(p.segments) == 0 {
+		if err := createControlFile(filesystem, runtime.Uint64()); err != nil {
+			return nil, err
 		}
 	}
-	l.control, err = openControlFile(filesystem)
-	if err != nil {
-		return err
-	}
-	l.salt = l.control.state.salt
-	return nil
+	return openControlFile(filesystem)
 }
 
 // scanSegments syncs and scans the files in parallel. Without the sync, a record that only survived
 // in a volatile cache could be acknowledged and then lost.
-func (l *Log) scanSegments() (map[*segment][]Header, error) {
-	segments := l.pool.segments
+func (p *segmentPool) scanSegments(runtime sched.Runtime, salt uint64) (map[*segment][]Header, error) {
+	segments := p.segments
 	results := make([][]Header, len(segments))
 	var startedCount atomic.Int64
-	tasks := sched.NewGroup(l.options.Runtime, 0)
+	tasks := sched.NewGroup(runtime, 0)
 	for range min(scanTaskCount, len(segments)) {
 		tasks.Go(func() (err error) {
-			reader := scanner{salt: l.salt}
+			reader := scanner{salt: salt}
 			for index := startedCount.Add(1) - 1; index < int64(len(segments)); index = startedCount.Add(1) - 1 {
 				scanned := segments[index]
 				if err = scanned.file.Sync(); err != nil {

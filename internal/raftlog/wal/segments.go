@@ -49,7 +49,7 @@ func (l *Log) chooseSegment(size int64) (*segment, error) {
 // createSegment durably creates an empty file that is neither active nor spare.
 func (l *Log) createSegment() (*segment, error) {
 	l.mutex.Lock()
-	path := l.allocatePathLocked(segmentSuffix)
+	path := l.pool.allocatePathLocked(segmentSuffix)
 	l.mutex.Unlock()
 	file, err := l.options.FS.Open(path, disk.Create|disk.Direct)
 	if err != nil {
