@@ -36,8 +36,8 @@ type collector struct {
 	hasCollectedAncestors, hasSearched atomic.Bool
 	// oldestAncestor is nil, or that of the last search that has deleted all other keys of ancestors.
 	oldestAncestor atomic.Pointer[keyspace.Range]
-	// retainsAncestor is true if the last search has found objects of an ancestor that a restore has retained.
-	retainsAncestor atomic.Bool
+	// hasRetainedObjects is true if the last search has found objects that a restore has retained.
+	hasRetainedObjects atomic.Bool
 	// searchedAt is the time.Duration at which the last search succeeded, or the collector started.
 	searchedAt atomic.Int64
 

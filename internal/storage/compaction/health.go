@@ -70,9 +70,9 @@ func (m *Maintainer) GetHealth(manifest *format.Manifest) Health {
 		CollectionError: getFirstError(&m.collectionTask),
 		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask, &m.sharingTask),
 	}
-	if health.CollectionError == "" && m.collector.retainsAncestor.Load() {
-		health.CollectionError = "a restore has retained objects that a lost partition shares with others, whose " +
-			"removed messages are not erased until the keys init/retained-* are deleted"
+	if health.CollectionError == "" && m.collector.hasRetainedObjects.Load() {
+		health.CollectionError = "a restore has retained the objects of a lost partition, whose messages are not " +
+			"erased until the keys init/retained-* are deleted"
 	}
 	return health
 }

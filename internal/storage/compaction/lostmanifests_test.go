@@ -15,11 +15,6 @@ func TestRestoreOfAdjacentLostPartitionsKeepsSharedObjects(t *testing.T) {
 	for _, keepsMarker := range []bool{false, true} {
 		runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
 			const sessionCount = 32
-			deleteKeys := func(prefix string) {
-				for _, object := range c.ListObjects(prefix) {
-					c.DamageObject(object.Key, treetest.Deletion)
-				}
-			}
 			c.runWithoutMaintainers(func() { c.Split(0) })
 			parentPrefix := format.ObjectPrefix + keyspace.GetRange(c.Partitions[1].GetManifest()).String()
 			for range minIdleRunCount {
@@ -31,9 +26,9 @@ func TestRestoreOfAdjacentLostPartitionsKeepsSharedObjects(t *testing.T) {
 			c.AdvanceTime(shortEraseDeadline)
 			c.runWithoutMaintainers(func() {
 				for _, lost := range c.Partitions[:2] {
-					deleteKeys(format.ManifestPrefix + keyspace.GetRange(lost.GetManifest()).String())
+					c.deleteKeys(format.ManifestPrefix + keyspace.GetRange(lost.GetManifest()).String())
 				}
-				deleteKeys(bucket.ManifestCopyPrefix)
+				c.deleteKeys(bucket.ManifestCopyPrefix)
 				c.RestoreAllowingLostManifests()
 			})
 			var intactIDs []string
@@ -49,7 +44,7 @@ func TestRestoreOfAdjacentLostPartitionsKeepsSharedObjects(t *testing.T) {
 				}
 				c.Flush()
 			} else {
-				deleteKeys("init/retained-")
+				c.deleteKeys("init/retained-")
 			}
 			c.AdvanceTime(2 * shortEraseDeadline)
 			if len(c.ListObjects(parentPrefix)) == 0 {
@@ -60,7 +55,7 @@ func TestRestoreOfAdjacentLostPartitionsKeepsSharedObjects(t *testing.T) {
 				c.checkSession(id)
 			}
 			c.checkRetentionReport(keepsMarker)
-			deleteKeys("init/retained-")
+			c.deleteKeys("init/retained-")
 			c.AdvanceTime(shortEraseDeadline)
 			c.checkRetentionReport(false)
 		})
@@ -75,5 +70,29 @@ func (c *testCluster) checkRetentionReport(isExpected bool) {
 	}
 	if strings.Contains(strings.Join(messages, ""), "init/retained-") != isExpected {
 		c.Fatalf("the collection errors are %q; expected a report of retained objects: %t", messages, isExpected)
+	}
+}
+
+func TestRetainedObjectsOfOneLostPartitionAreReported(t *testing.T) {
+	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		c.runWithoutMaintainers(func() { c.Split(0) })
+		c.appendToSessions(32, 100)
+		c.Flush()
+		c.runWithoutMaintainers(func() {
+			c.deleteKeys(format.ManifestPrefix + "0000000000000000")
+			c.deleteKeys(bucket.ManifestCopyPrefix)
+			c.RestoreAllowingLostManifests()
+		})
+		c.AdvanceTime(shortEraseDeadline)
+		c.checkRetentionReport(true)
+		c.deleteKeys("init/retained-")
+		c.AdvanceTime(shortEraseDeadline)
+		c.checkRetentionReport(false)
+	})
+}
+
+func (c *testCluster) deleteKeys(prefix string) {
+	for _, object := range c.ListObjects(prefix) {
+		c.DamageObject(object.Key, treetest.Deletion)
 	}
 }

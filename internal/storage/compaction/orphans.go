@@ -61,7 +61,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) (err 
 	// An orphan can hold removed bytes, so the next search and its deletes must end within the stage too.
 	interval := min(orphanInterval, c.options.schedule.CollectionStage-c.options.schedule.JobDuration)
 	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount ||
-		c.retainsAncestor.Load() {
+		c.hasRetainedObjects.Load() {
 		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
 	} else if defersOwnKeys {
 		interval = 0
@@ -97,13 +97,13 @@ func (c *collector) listKeys(
 	if err != nil {
 		return err
 	}
-	retainsAncestor := false
+	hasRetainedObjects := false
 	err = bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
 		id, isData, ok := format.ParseObjectKey(key)
 		switch {
 		case !ok || id.Generation > manifest.Generation:
 		case retained.ContainsWriter(id.Range, id.Generation):
-			retainsAncestor = retainsAncestor || !ownRange.ContainsRange(id.Range)
+			hasRetainedObjects = true
 		case id.Range != keyspace.GetRange(manifest):
 			return others.addObject(ctx, key, id, isData)
 		case id.Generation < manifest.Generation || format.ComparePositions(id.GetPosition(), fence) < 0:
@@ -112,7 +112,7 @@ func (c *collector) listKeys(
 		return nil
 	})
 	if err == nil {
-		c.retainsAncestor.Store(retainsAncestor)
+		c.hasRetainedObjects.Store(hasRetainedObjects)
 		err = others.finishBatch(ctx)
 	}
 	if err == nil {

@@ -147,6 +147,30 @@ func TestPruneErasesRemovedMessagesOfAQuarantinedObject(t *testing.T) {
 	}
 }
 
+func TestPruneReportsTrimmedMessagesThatItMustKeep(t *testing.T) {
+	f := newFixture(t)
+	var intact, trimmed objstore.Store
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		flushSessions(c)
+		intact = f.cloneStore(c.Store.Store)
+		c.DamageObject(c.FindObjectOf("session/0"), treetest.Deletion)
+		c.Trim("session/0", 1)
+		c.Flush()
+		runMaintenance(c)
+		trimmed = f.cloneStore(c.Store.Store)
+	})
+	f.createBackupOf(intact)
+	f.createBackupOf(trimmed)
+	f.backdateObjects()
+	for range 2 {
+		result, err := PruneBackups(f.ctx, f.repository, PruneOptions{KeepCount: 1})
+		f.Check(err)
+		if !strings.Contains(strings.Join(result.Problems, ""), `removed messages of session "session/0" stay`) {
+			t.Errorf("the problems are %q; expected the trimmed session", result.Problems)
+		}
+	}
+}
+
 func TestPruneKeepsTheCopyOfAQuarantinedObject(t *testing.T) {
 	f := newFixture(t)
 	history := f.createQuarantineHistory(t, treetest.FlippedBit)
