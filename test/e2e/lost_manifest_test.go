@@ -134,3 +134,32 @@ func TestRecoverFromBucketWithoutManifestAndQuorumSavesOtherPartitions(t *testin
 	f.requireMessages("other partition", "a")
 	f.requireMissing(continued)
 }
+
+// The copy proves that the flush was published, so --discard-unpublished must not undo its delete.
+func TestRestoreUsesManifestCopyThatNamesAMissingObject(t *testing.T) {
+	f, _, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+	f.KillNodes()
+	store, keys := f.listStoreKeys()
+	manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
+	requireNoError(t, err)
+	revertManifests()
+	dataKeys := slices.DeleteFunc(keys, func(key string) bool {
+		return !strings.HasPrefix(key, format.ObjectPrefix+"0000000000000000") || !strings.HasSuffix(key, ".data")
+	})
+	requireNoError(t, bucket.WriteManifestCopy(f.ctx, store, manifests[0]),
+		store.Delete(f.ctx, dataKeys[len(dataKeys)-1:]))
+	for _, node := range f.Nodes {
+		requireNoError(t, node.RemoveData(), node.Start())
+	}
+	endpoints := "--endpoints=" + strings.Join(f.GetEndpoints(), ",")
+	_, err = f.RunCommand(f.ctx, "init", "--restore", "--discard-unpublished", endpoints)
+	requireErrorText(t, err, "--allow-missing-data")
+	output := f.runCommand("init", "--restore", "--allow-missing-data", "--json", endpoints)
+	if !strings.Contains(string(output), "1 data objects are missing") {
+		t.Errorf("init printed %s; expected a warning of the missing object", output)
+	}
+	listed := string(f.runCommand("list", endpoints))
+	if strings.Contains(listed, deleted) || !strings.Contains(listed, "other partition") {
+		t.Errorf("the restored cluster lists %s; expected all sessions except %q", listed, deleted)
+	}
+}

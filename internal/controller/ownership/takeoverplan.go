@@ -43,7 +43,7 @@ func (t *takeover) checkPublishedState(ctx context.Context) error {
 // interrupted flush leaves the same bucket, so the flag that continues is separate from --allow-missing-data, which
 // would then be passed routinely.
 func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*format.Manifest) error {
-	if t.Request.DiscardUnpublished || t.Request.AllowMissingData {
+	if t.Request.AllowMissingData {
 		return nil
 	}
 	_, unpublished, err := t.indexCheck.AdoptFlushes(ctx, manifests)
@@ -54,6 +54,15 @@ func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*for
 	}
 	if err != nil || len(unpublished) == 0 {
 		return err
+	}
+	for _, changes := range unpublished {
+		if changes.IncludesLostPublication(manifests) {
+			return channel.NewRefusal("the store is incomplete: partition %v has lost its newest manifest, and objects "+
+				"that its copy under latest/ names; %s", changes.Range, missingDataAdvice)
+		}
+	}
+	if t.Request.DiscardUnpublished {
+		return nil
 	}
 	return channel.NewRefusal("%d partitions have unpublished changes, and nothing was changed (%v); "+
 		"qcommit verify names the sessions; if the store has lost manifests, copy them back; if the old cluster "+
@@ -237,6 +246,10 @@ func (g *Guard) CheckRestore(ctx context.Context, allowsMissingData bool) error 
 		indexCheck: bucket.NewIndexCheck(g.options.Runtime, g),
 	}
 	restore.indexCheck.AllowsLostManifests = allowsMissingData
-	_, err := restore.loadCompleteManifests(ctx)
-	return err
+	restore.Request.DiscardUnpublished = true
+	manifests, err := restore.loadCompleteManifests(ctx)
+	if err != nil {
+		return err
+	}
+	return restore.checkUnpublishedChanges(ctx, manifests)
 }

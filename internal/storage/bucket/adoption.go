@@ -65,7 +65,7 @@ func (c *IndexCheck) advanceManifest(
 		return adopted, unpublished, err
 	}
 	missing, err := checkReferences(ctx, c.runtime, c.store, rebuilt, ignoreQuarantined)
-	if err != nil || len(missing.Examples) > 0 {
+	if err != nil || len(missing.Examples) > 0 && !c.AllowsLostManifests {
 		return adopted, unpublished, err
 	}
 	return rebuilt, remaining, nil

@@ -68,8 +68,12 @@ func addCopiedVersions(
 	ctx context.Context, store objstore.Store, manifest *format.Manifest, changes *UnpublishedChanges,
 ) error {
 	return visitManifestCopies(ctx, store, changes.Range, func(key string, copied *format.Manifest) {
-		isNewer := copied.GetLastVersion() > max(changes.publishedVersion, changes.newestVersion)
-		if isNewer && copied.Generation >= manifest.Generation {
+		if copied.Generation < manifest.Generation ||
+			copied.LastVersion <= max(changes.publishedVersion, changes.copiedVersion) {
+			return
+		}
+		changes.copiedVersion, changes.copiedHash = copied.LastVersion, copied.FirstHash
+		if copied.LastVersion > changes.newestVersion {
 			changes.newestVersion, changes.newestHash, changes.newestKey = copied.LastVersion, copied.FirstHash, key
 			changes.HasUnknownSessions = true
 		}

@@ -17,7 +17,8 @@ import (
 // IndexCheck finds the index files with which no replica could start, and replaces them for a restore.
 // It reads each file once. One task uses it at a time.
 type IndexCheck struct {
-	// AllowsLostManifests restores a partition without a readable manifest as an empty one.
+	// AllowsLostManifests restores a partition without a readable manifest as an empty one. It also lets the copy of a
+	// lost manifest name missing data objects.
 	AllowsLostManifests bool
 
 	runtime sched.Runtime

@@ -39,6 +39,9 @@ type UnpublishedChanges struct {
 	publishedVersion          uint64
 	newestVersion, newestHash uint64
 	newestKey                 string
+	// copiedVersion is 0, or the last version of the manifest copy at copiedHash, which is above publishedVersion.
+	copiedVersion uint64
+	copiedHash    uint64
 }
 
 // String names no session, because plans and backup records store it, and no erasure reaches those.
@@ -60,6 +63,13 @@ func (c UnpublishedChanges) AreContainedIn(manifests []*format.Manifest) bool {
 	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
 		return keyspace.GetRange(manifest).ContainsHash(c.newestHash) && manifest.LastVersion >= c.newestVersion
 	})
+}
+
+// IncludesLostPublication reports whether a manifest copy proves the publication of changes that manifests, which were
+// loaded later, lack. No unfinished flush explains that.
+func (c UnpublishedChanges) IncludesLostPublication(manifests []*format.Manifest) bool {
+	copied := UnpublishedChanges{newestVersion: c.copiedVersion, newestHash: c.copiedHash}
+	return c.copiedVersion != 0 && !copied.AreContainedIn(manifests)
 }
 
 // WaitForPublication is FindUnpublishedChanges for a store whose cluster may be running. It omits the changes that
