@@ -76,8 +76,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
   readState(): Promise<State> {
     if (this.#queuedRead && this.#queuedRead.tail === getQueueTail(this.client, this.sessionId))
       return this.#queuedRead.result;
-    this.#queuedBatch = undefined;
-    const result = this.#enqueueOperation(async () => {
+    const result = this.runInOrder(async () => {
       this.#queuedRead = undefined;
       await retryOnConflict(() => this.refreshState());
       return this.state;
@@ -105,8 +104,13 @@ export abstract class CachedSession<State extends SessionState, Change> {
   }
 
   deleteSession(): Promise<void> {
+    return this.runInOrder(() => this.deleteStoredData());
+  }
+
+  /** Runs `operation` after the earlier calls, and before the later ones. */
+  protected runInOrder<Result>(operation: () => Promise<Result>): Promise<Result> {
     this.#queuedBatch = undefined;
-    return this.#enqueueOperation(() => this.deleteStoredData());
+    return this.#enqueueOperation(operation);
   }
 
   protected async deleteStoredData(): Promise<void> {
@@ -120,8 +124,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
     prepareRetry?: (conflictCount: number) => Promise<void>,
   ): Promise<void> {
     let attemptCount = 0;
-    this.#queuedBatch = undefined;
-    return this.#enqueueOperation(() =>
+    return this.runInOrder(() =>
       retryOnConflict(async () => {
         if (attemptCount > 0) await prepareRetry?.(attemptCount);
         if (attemptCount++ > 0 || this.#rewriteVersion === undefined) await this.refreshState();

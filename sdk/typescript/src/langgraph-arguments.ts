@@ -2,7 +2,7 @@
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { type CheckpointListOptions, getCheckpointId } from "@langchain/langgraph-checkpoint";
 import { InvalidArgumentError } from "./errors.js";
-import { adapterSchema, type Schema } from "./options.js";
+import { adapterSchema, validateBoolean, type Schema } from "./options.js";
 import {
   createTypeError,
   validateArray,
@@ -20,6 +20,7 @@ interface ConfigFields {
 
 export const saverSchema = {
   ...adapterSchema,
+  ownsUnmarkedThreads: validateBoolean,
   serde(name: string, value: unknown): void {
     validateObject(name, value);
     for (const method of ["dumpsTyped", "loadsTyped"]) {
@@ -74,6 +75,9 @@ export function validateCheckpoint(checkpoint: unknown, metadata: unknown, newVe
   validateString("checkpoint.id", checkpoint.id);
   validateObject("checkpoint.channel_values", checkpoint.channel_values);
   validateObject("checkpoint.channel_versions", checkpoint.channel_versions);
+  const { qcommit_follows: follows = [] } = checkpoint as { qcommit_follows?: unknown[] };
+  validateArray("checkpoint.qcommit_follows", follows);
+  for (const [index, id] of follows.entries()) validateString(`checkpoint.qcommit_follows[${index}]`, id);
   validateObject("metadata", metadata);
   validateObject("newVersions", newVersions);
 }

@@ -1,32 +1,44 @@
 // The records that a new checkpoint needs. They are checked within the compare-and-swap that stores it.
-import type { Checkpoint, CheckpointMetadata } from "@langchain/langgraph-checkpoint";
+import type { CheckpointMetadata } from "@langchain/langgraph-checkpoint";
 import { findTruncatedChannel, getDeltaChannels, getWrittenChannels } from "./langgraph-deltas.js";
 import type { Dependency } from "./langgraph-guard.js";
 import type { ThreadLog } from "./langgraph-log.js";
+import { createPosition, type Position, type PositionedCheckpoint } from "./langgraph-order.js";
 import { getEnclosingIds, type ThreadReader } from "./langgraph-reader.js";
 import type { GraphRun } from "./langgraph-run.js";
 
 export interface NewCheckpoint {
   namespace: string;
   parentId: string | undefined;
-  checkpoint: Checkpoint;
+  checkpoint: PositionedCheckpoint;
   metadata: CheckpointMetadata;
   /** The versions whose values an earlier checkpoint has stored. */
   inheritedVersions: [channel: string, version: string | number][];
   belongsToRun: boolean;
+  /** It is an update or a fork whose `newVersions` omit a channel, unlike those of a copy. */
+  updatesStoredState: boolean;
 }
 
 /**
  * A `put` outside a run that has all its values can precede its parent, as in the copy of a listing. An update with
- * a `step` of 0 or less cannot, because LangGraph gives that to the update of a checkpoint that it did not find.
+ * a `step` of 0 or less and no input cannot, because LangGraph has applied it to a checkpoint that it did not find.
  */
-function canPrecedeParent(child: NewCheckpoint): boolean {
-  return mayBeCopy(child) && (child.metadata.source !== "update" || child.metadata.step > 0);
+function canPrecedeParent({ belongsToRun, inheritedVersions, metadata, checkpoint }: NewCheckpoint): boolean {
+  const lacksState =
+    metadata.source === "update" && metadata.step <= 0 && !("__start__" in checkpoint.channel_versions);
+  return !belongsToRun && inheritedVersions.length === 0 && !lacksState;
 }
 
-/** Reports whether this is a `put` outside a run that has all its values. */
-export function mayBeCopy({ belongsToRun, inheritedVersions }: NewCheckpoint): boolean {
-  return !belongsToRun && inheritedVersions.length === 0;
+/** A checkpoint follows its parent, and all that its run or update can have read. A repeated `put` moves nothing. */
+export function findPosition(log: ThreadLog, child: NewCheckpoint, run: GraphRun | undefined): Position {
+  const { namespace, parentId = "", checkpoint } = child;
+  const stored = log.getCheckpoint(namespace, checkpoint.id);
+  if (stored) return log.getPosition(stored);
+  const parent = log.getCheckpoint(namespace, parentId);
+  const bounds = [checkpoint.qcommit_follows ?? [], log.getPosition(parent)];
+  if (child.belongsToRun || child.updatesStoredState) bounds.push(run?.order.startPosition ?? log.lastPosition);
+  else if (child.metadata.source === "update" && parent) bounds.push(log.readPositions.get(parent) ?? []);
+  return createPosition(bounds, checkpoint.id);
 }
 
 export function hasInheritedValues(log: ThreadLog, { namespace, inheritedVersions }: NewCheckpoint): boolean {

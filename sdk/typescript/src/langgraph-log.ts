@@ -2,7 +2,9 @@
 import { type ChannelVersions, compareWritesSortKeys, writesSortKey } from "@langchain/langgraph-checkpoint";
 import type { SessionState } from "./cached-session.js";
 import { ChunkIndex, type ChunksRecord, formatVersion, type StoredValue } from "./langgraph-chunks.js";
-import { CopyOrder, sequenceDenominator } from "./langgraph-copies.js";
+import { decodePositions, type LoggedCheckpoint } from "./langgraph-legacy-order.js";
+import { comparePositions, createPosition, findLastPosition, type Position } from "./langgraph-order.js";
+import type { OverlapFields } from "./langgraph-overlap.js";
 import type { ThreadOwner } from "./langgraph-owner.js";
 import type { Version1Record } from "./langgraph-version1.js";
 
@@ -22,37 +24,21 @@ export interface ChannelValue {
   value?: StoredValue;
 }
 
-/** Orders the checkpoints of overlapping runs. Times are in milliseconds. */
-export interface CheckpointOrder {
-  /** Exceeds the generation of every checkpoint that the thread had at the start of this one's run. */
-  generation?: number;
-  /** The checkpoint of another run that was stored earlier, but that this one precedes. */
-  successorId?: string;
-  /** Like `successorId`, but only if that checkpoint has a later `creationTime`. */
-  concurrentId?: string;
-  /** Identifies the process whose clock is in `checkpointId`. */
-  clockId?: string;
-  /** The time from the creation to the commit's request, on the worker's clock. */
-  age?: number;
-  /** An upper bound on the leader's clock. A reader lowers it to the commit time less `age`. */
-  creationTime?: number;
-}
-
-export interface CheckpointRecord extends CheckpointOrder {
+export interface CheckpointRecord extends OverlapFields {
   formatVersion: 2;
   kind: "checkpoint";
   namespace: string;
   checkpointId: string;
   parentId?: string;
-  /** It was stored outside a run, with all its values. */
-  mayBeCopy?: true;
-  /** The namespace and ID of the next newer checkpoint in the listing that it came from. Empty for the first one. */
-  listedAfter?: string[];
+  /** The checkpoint's position without its own ID. Absent in the records of release 0.4.0 and earlier. */
+  follows?: Position;
   /** The checkpoint without its channel values. */
   checkpoint: StoredValue;
   metadata: StoredValue;
   /** The channel versions that this checkpoint added. */
   values: ChannelValue[];
+  /** The versions without a value that this checkpoint added, if another fork can have them too. */
+  emptyVersions?: ChannelVersions;
   /** Only in the first checkpoint of a pruned thread. It distinguishes pruned checkpoints from lost ones. */
   prunedIds?: string[];
 }
@@ -80,6 +66,17 @@ export type TaskWrite = Write & Pick<WritesRecord, "taskId" | "taskPath">;
 
 export const createKey = (...parts: (string | number)[]) => JSON.stringify(parts);
 
+/** The versions of `QcommitSaver` have a random fraction. Those of a copied thread can repeat in each fork. */
+const isUniqueVersion = (version: ChannelValue["version"]) => typeof version === "number" && !Number.isInteger(version);
+
+/** Returns the `emptyVersions` of a checkpoint that adds `versions`, and has values for `filledChannels`. */
+export function findEmptyVersions(versions: ChannelVersions, filledChannels: string[]): ChannelVersions | undefined {
+  const entries = Object.entries(versions).filter(
+    ([channel, version]) => !isUniqueVersion(version) && !filledChannels.includes(channel),
+  );
+  return entries.length > 0 ? Object.fromEntries(entries) : undefined;
+}
+
 export function getStoredValues(record: ThreadRecord): StoredValue[] {
   if (record.kind === "writes") return record.writes.map(({ value }) => value);
   return [record.checkpoint, record.metadata, ...record.values.flatMap(({ value }) => value ?? [])];
@@ -91,30 +88,38 @@ export class ThreadLog implements SessionState {
   /** The format 1 records that have not been converted. */
   readonly version1Records: Version1Record[] = [];
   hasVersion1Records = false;
-  nextGeneration = 1;
   owner: ThreadOwner | undefined;
-  /** The checkpoint with the greatest sequence number, by namespace. */
-  readonly latestCheckpoints = new Map<string, CheckpointRecord>();
+  /** `lastPosition` at the last `getTuple` of a checkpoint. An update of that checkpoint follows it. */
+  readonly readPositions = new WeakMap<CheckpointRecord, Position>();
   /** The cache of `findTruncatedChannel`. It is replaced when a missing parent is stored. */
   truncatedChannels = new WeakMap<CheckpointRecord, string[]>();
   readonly #checkpoints = new Map<string, CheckpointRecord>();
   readonly #writes = new Map<string, WritesRecord[]>();
   readonly #values = new Map<string, ChannelValue>();
-  /** The checkpoints and writes by their sequence numbers, which follow the order of the log. */
-  readonly #records = new Map<number, ThreadRecord>();
-  /**
-   * The sequence numbers of the checkpoints and their parents. Checkpoint IDs come from the workers' clocks, so they
-   * define no order. A parent that is stored after its child has a negative number, or one from `#copyOrder`.
-   */
-  readonly #sequenceNumbers = new Map<string, number>();
-  readonly #copyOrder = new CopyOrder();
-  readonly #keysByNamespace = new Map<string, Set<string>>();
+  /** The checkpoints by their keys and the writes by their record numbers, in the order of the log. */
+  readonly #records = new Map<string | number, ThreadRecord>();
+  readonly #loggedCheckpoints: LoggedCheckpoint[] = [];
+  readonly #positions = new Map<CheckpointRecord, Position>();
+  readonly #latestCheckpoints = new Map<string, CheckpointRecord>();
+  /** A record without `follows` can change any position, so they are decoded on their next use. */
+  #hasUndecodedOrder = false;
+  /** The parents that were missing when their first child was stored. */
+  readonly #parentKeys = new Set<string>();
   readonly #prunedIds = new Set<string>();
   readonly #detachedKeys = new Set<string>();
-  #lastSequenceNumber = 0;
+  #recordCount = 0;
   /** Of the last three checkpoints, oldest first. */
   #commitTimes: number[] = [];
-  #lastCheckpoint: CheckpointRecord | undefined;
+
+  /** The checkpoint with the greatest position, by namespace. */
+  get latestCheckpoints(): ReadonlyMap<string, CheckpointRecord> {
+    this.#decodeOrder();
+    return this.#latestCheckpoints;
+  }
+
+  get lastPosition(): Position {
+    return findLastPosition(Array.from(this.latestCheckpoints.values(), (record) => this.getPosition(record)));
+  }
 
   get checkpointCount(): number {
     return this.#checkpoints.size;
@@ -136,9 +141,13 @@ export class ThreadLog implements SessionState {
     return true;
   }
 
-  /** Returns the oldest record first. */
+  /** Returns the writes at their indexes in the log, and between them the checkpoints, oldest first. */
   getRecords(): ThreadRecord[] {
-    return [...this.#records].sort(([a], [b]) => a - b).map(([, record]) => record);
+    const checkpoints = this.findCheckpoints(undefined, undefined);
+    return Array.from(
+      this.#records.values(),
+      (record) => (record.kind === "checkpoint" && checkpoints.pop()) || record,
+    );
   }
 
   /** Returns a self-contained log: `records`, after the chunks that they use. Other checkpoints become pruned. */
@@ -150,7 +159,30 @@ export class ThreadLog implements SessionState {
     const prunedIds = [...removedIds].slice(-maxPrunedIdCount);
     return [
       ...this.chunks.exportChunks(records.flatMap(getStoredValues)),
-      ...records.map((record) => ({ ...record, prunedIds: record === checkpoints[0] ? prunedIds : undefined })),
+      ...records.map((record) => {
+        if (record.kind === "writes") return record;
+        const { kind, namespace, checkpointId, parentId, checkpoint, metadata, values, emptyVersions } = record;
+        const follows = this.getPosition(this.getCheckpoint(namespace, checkpointId)).slice(0, -1);
+        const fields = {
+          kind,
+          namespace,
+          checkpointId,
+          parentId,
+          follows,
+          checkpoint,
+          metadata,
+          values,
+          emptyVersions,
+        };
+        const { clockId, creationTime } = record;
+        return {
+          formatVersion,
+          ...fields,
+          clockId,
+          creationTime,
+          prunedIds: record === checkpoints[0] ? prunedIds : undefined,
+        };
+      }),
     ];
   }
 
@@ -160,7 +192,9 @@ export class ThreadLog implements SessionState {
 
   /** Returns the keys of the root graph's latest checkpoint, and of the last one in any namespace. */
   getLastKeys(): CheckpointKey[] {
-    const records = [this.latestCheckpoints.get(""), this.#lastCheckpoint].filter((record) => record !== undefined);
+    const records = [this.latestCheckpoints.get(""), this.#loggedCheckpoints.at(-1)?.record].filter(
+      (record) => record !== undefined,
+    );
     return records.map(({ namespace, checkpointId }) => ({ namespace, checkpointId }));
   }
 
@@ -170,8 +204,8 @@ export class ThreadLog implements SessionState {
   }
 
   /** Like `isKnown`, but a `parentId` suffices. That proves nothing, because a caller can name a deleted checkpoint. */
-  isReferenced({ namespace, checkpointId }: CheckpointKey): boolean {
-    return this.#sequenceNumbers.has(createKey(namespace, checkpointId)) || this.#prunedIds.has(checkpointId);
+  isReferenced(key: CheckpointKey): boolean {
+    return this.isKnown(key) || this.#parentKeys.has(createKey(key.namespace, key.checkpointId));
   }
 
   /** Reports whether a checkpoint descends from one that is missing in the middle of the log. */
@@ -181,8 +215,13 @@ export class ThreadLog implements SessionState {
 
   /** Returns a negative number if `a` precedes `b`. */
   compareOrder(a: CheckpointRecord, b: CheckpointRecord): number {
-    const getNumber = (key: CheckpointKey) => this.#sequenceNumbers.get(createKey(key.namespace, key.checkpointId));
-    return (getNumber(a) ?? 0) - (getNumber(b) ?? 0);
+    return comparePositions(this.getPosition(a), this.getPosition(b));
+  }
+
+  /** The position of undefined precedes all others. */
+  getPosition(record: CheckpointRecord | undefined): Position {
+    this.#decodeOrder();
+    return (record && this.#positions.get(record)) ?? [];
   }
 
   /** Returns the newest checkpoint first. An undefined `namespace` or `checkpointId` matches every checkpoint. */
@@ -208,13 +247,21 @@ export class ThreadLog implements SessionState {
     return [...chain].slice(1);
   }
 
-  /** Prefers the values that `record` added, because a caller's versions need not differ between forks. */
   getValues(record: CheckpointRecord, versions: ChannelVersions): ChannelValue[] {
-    const ownValues = new Map(record.values.map((value) => [value.channel, value]));
-    return Object.entries(versions).flatMap(([channel, version]) => {
-      const ownValue = ownValues.get(channel);
-      return ownValue?.version === version ? ownValue : (this.getValue(record.namespace, channel, version) ?? []);
-    });
+    return Object.entries(versions).flatMap((entry) => this.#findInheritedValue(record, ...entry) ?? []);
+  }
+
+  /** Returns the value that `record` or its nearest ancestor has added, or else the last one of that version. */
+  #findInheritedValue(record: CheckpointRecord, channel: string, version: ChannelValue["version"]) {
+    const visited = new Set([record]);
+    for (const entry of visited) {
+      if (entry.emptyVersions?.[channel] === version) return undefined;
+      const value = entry.values.find((candidate) => candidate.channel === channel);
+      if (value?.version === version) return value;
+      const parent = value || isUniqueVersion(version) ? undefined : this.getParent(entry);
+      if (parent) visited.add(parent);
+    }
+    return this.getValue(record.namespace, channel, version);
   }
 
   getValue(namespace: string, channel: string, version: ChannelValue["version"]): ChannelValue | undefined {
@@ -236,80 +283,60 @@ export class ThreadLog implements SessionState {
   }
 
   #addCheckpoint(record: CheckpointRecord, commitTime: number | undefined): void {
+    this.#resolveOverlap(record, commitTime);
+    const { namespace, checkpointId, parentId, follows } = record;
+    const key = createKey(namespace, checkpointId);
+    if (!this.#checkpoints.has(key) && this.#parentKeys.has(key)) this.truncatedChannels = new WeakMap();
+    this.#loggedCheckpoints.push({ record, recordNumber: ++this.#recordCount });
+    this.#records.set(key, record);
+    this.#checkpoints.set(key, record);
+    for (const prunedId of record.prunedIds ?? []) this.#prunedIds.add(prunedId);
+    if (parentId !== undefined) {
+      const parentKey = createKey(namespace, parentId);
+      if (!this.isReferenced({ namespace, checkpointId: parentId })) {
+        this.#parentKeys.add(parentKey);
+        if (this.#latestCheckpoints.has(namespace)) this.#detachedKeys.add(parentKey);
+      }
+      if (this.#detachedKeys.has(parentKey)) this.#detachedKeys.add(key);
+    }
+    this.#setPosition(record, [...(follows ?? []), checkpointId]);
+    this.#hasUndecodedOrder ||= !follows;
+    const other = follows && this.getCheckpoint(namespace, record.successorId ?? record.concurrentId ?? "");
+    if (other && record.successorId) this.#moveAfter(other, record);
+    else if (other) this.#moveAfter(record, other);
+    for (const value of record.values) this.#values.set(createKey(namespace, value.channel, value.version), value);
+  }
+
+  /** Sets `creationTime`, and `successorId` if the checkpoint of `concurrentId` was created later. */
+  #resolveOverlap(record: CheckpointRecord, commitTime: number | undefined): void {
     if (commitTime !== undefined && record.age !== undefined) {
       record.creationTime = Math.min(record.creationTime ?? Infinity, commitTime - record.age);
       this.#commitTimes = [...this.#commitTimes.slice(-2), commitTime];
     }
-    const { namespace, checkpointId, parentId } = record;
-    const key = createKey(namespace, checkpointId);
-    this.#lastSequenceNumber++;
-    const isNew = !this.#checkpoints.has(key);
-    if (isNew && this.#sequenceNumbers.has(key)) {
-      // The parent also precedes the branches that were stored since its first child.
-      this.#sequenceNumbers.set(key, -this.#lastSequenceNumber);
-      this.truncatedChannels = new WeakMap();
-    }
-    const sequenceNumber = this.#sequenceNumbers.get(key) ?? this.#createSequenceNumber(record);
-    this.nextGeneration = Math.max(this.nextGeneration, (record.generation ?? 0) + 1);
-    this.#sequenceNumbers.set(key, sequenceNumber);
-    this.#records.set(sequenceNumber, record);
-    this.#checkpoints.set(key, record);
-    this.#lastCheckpoint = record;
-    for (const prunedId of record.prunedIds ?? []) this.#prunedIds.add(prunedId);
-    const latest = this.latestCheckpoints.get(namespace);
-    if (parentId !== undefined) {
-      const parentKey = createKey(namespace, parentId);
-      if (!this.isReferenced({ namespace, checkpointId: parentId })) {
-        this.#sequenceNumbers.set(parentKey, -this.#lastSequenceNumber);
-        if (latest) this.#detachedKeys.add(parentKey);
-      }
-      if (this.#detachedKeys.has(parentKey)) this.#detachedKeys.add(key);
-    }
-    if (!latest || this.compareOrder(record, latest) >= 0) this.latestCheckpoints.set(namespace, record);
-    for (const value of record.values) this.#values.set(createKey(namespace, value.channel, value.version), value);
-    this.#keysByNamespace.set(namespace, (this.#keysByNamespace.get(namespace) ?? new Set<string>()).add(key));
-    if (isNew && record.mayBeCopy) this.#reorderCopies(record);
-  }
-
-  #reorderCopies({ namespace, checkpointId, parentId, listedAfter }: CheckpointRecord): void {
-    const numbers = this.#copyOrder.addCheckpoint(
-      {
-        key: createKey(namespace, checkpointId),
-        checkpointId,
-        logPosition: this.#lastSequenceNumber,
-        listedAfter: listedAfter && createKey(...listedAfter),
-      },
-      parentId && createKey(namespace, parentId),
-      this.isKnown({ namespace, checkpointId: parentId ?? "" }),
-    );
-    const getCheckpoints = (keys: Iterable<string> = []) =>
-      [...keys].flatMap((key) => this.#checkpoints.get(key) ?? []);
-    for (const key of numbers.keys()) this.#records.delete(this.#sequenceNumbers.get(key) ?? 0);
-    for (const [key, sequenceNumber] of numbers) {
-      const record = this.#checkpoints.get(key);
-      if (record) this.#records.set(sequenceNumber, record);
-      this.#sequenceNumbers.set(key, sequenceNumber);
-    }
-    for (const record of getCheckpoints(numbers.keys())) {
-      if (record !== this.latestCheckpoints.get(record.namespace)) continue;
-      const candidates = getCheckpoints(this.#keysByNamespace.get(record.namespace));
-      const latest = candidates.reduce((a, b) => (this.compareOrder(a, b) > 0 ? a : b));
-      this.latestCheckpoints.set(record.namespace, latest);
-    }
-  }
-
-  #findSuccessorId({ namespace, successorId, concurrentId, creationTime }: CheckpointRecord): string | undefined {
+    const { namespace, concurrentId, creationTime = Infinity } = record;
     // After a leader with a fast clock, the commit times of a session stay constant, and so define no order.
-    if (concurrentId === undefined || this.#commitTimes[0] === this.#commitTimes[2]) return successorId;
+    if (concurrentId === undefined || this.#commitTimes[0] === this.#commitTimes[2]) return;
     const otherTime = this.getCheckpoint(namespace, concurrentId)?.creationTime ?? -Infinity;
-    return otherTime > (creationTime ?? Infinity) ? concurrentId : undefined;
+    record.successorId = otherTime > creationTime ? concurrentId : undefined;
   }
 
-  #createSequenceNumber(record: CheckpointRecord): number {
-    const [namespace, successorId] = [record.namespace, this.#findSuccessorId(record)];
-    const successorNumber = successorId && this.#sequenceNumbers.get(createKey(namespace, successorId));
-    if (!successorNumber) return this.#lastSequenceNumber;
-    return successorNumber - 1 + this.#lastSequenceNumber / sequenceDenominator;
+  #moveAfter(record: CheckpointRecord, predecessor: CheckpointRecord): void {
+    const position = createPosition([this.getPosition(record), this.getPosition(predecessor)], record.checkpointId);
+    if (record.follows) record.follows = position.slice(0, -1);
+    this.#setPosition(record, position);
+  }
+
+  #setPosition(record: CheckpointRecord, position: Position): void {
+    this.#positions.set(record, position);
+    const latestPosition = this.#positions.get(this.#latestCheckpoints.get(record.namespace) ?? record) ?? [];
+    if (comparePositions(position, latestPosition) >= 0) this.#latestCheckpoints.set(record.namespace, record);
+  }
+
+  #decodeOrder(): void {
+    if (!this.#hasUndecodedOrder) return;
+    this.#hasUndecodedOrder = false;
+    this.#latestCheckpoints.clear();
+    for (const entry of decodePositions(this.#loggedCheckpoints)) this.#setPosition(...entry);
   }
 
   #addWrites(record: WritesRecord): void {
@@ -317,7 +344,6 @@ export class ThreadLog implements SessionState {
     const records = this.#writes.get(key) ?? [];
     records.push(record);
     this.#writes.set(key, records);
-    this.#lastSequenceNumber++;
-    this.#records.set(this.#lastSequenceNumber, record);
+    this.#records.set(++this.#recordCount, record);
   }
 }

@@ -1,49 +1,32 @@
-// Orders the checkpoints of overlapping runs by their creation, without comparing the clocks of two workers.
+// The order of a thread's checkpoints.
 //
-// LangGraph stores the checkpoints of a stopped run in the background, so they can follow those of the next run.
-import { randomBytes } from "node:crypto";
-import type { CheckpointKey, CheckpointOrder, ThreadLog } from "./langgraph-log.js";
+// LangGraph orders checkpoints by their IDs, which come from the workers' clocks. A worker with a slow clock would then
+// store checkpoints that precede the state from which it has computed them. So the position of a checkpoint is its ID,
+// preceded by the greater IDs in the position of what it must follow. With synchronized clocks, it is only the ID.
+// The writer fixes a position, so it does not depend on the order in which checkpoints are stored or copied.
+import type { Checkpoint } from "@langchain/langgraph-checkpoint";
 
-const clockId = randomBytes(6).toString("base64url");
-const uuidEpoch = Date.UTC(1582, 9, 15);
+/** Checkpoint IDs in descending order. Positions are compared lexicographically. */
+export type Position = readonly string[];
 
-/** Returns the Unix time in milliseconds of a version 6 UUID, or undefined for another ID. */
-function parseLocalTime(checkpointId: string): number | undefined {
-  const digits = /^([\da-f]{8})-([\da-f]{4})-6([\da-f]{3})-/.exec(checkpointId)?.slice(1).join("");
-  return digits === undefined ? undefined : uuidEpoch + Number(BigInt(`0x${digits}`) / 10_000n);
+/** A returned checkpoint has `qcommit_follows` if its position is more than its ID, so that a copy gets the same one. */
+export type PositionedCheckpoint = Checkpoint & { qcommit_follows?: Position };
+
+/** Returns a negative number if `a` precedes `b`. */
+export function comparePositions(a: Position, b: Position): number {
+  for (const [index, checkpointId] of a.entries()) {
+    if (checkpointId !== b[index]) return checkpointId > (b[index] ?? "") ? 1 : -1;
+  }
+  return a.length - b.length;
 }
 
-/** The position of one run among the others of its thread. */
-export class RunOrder {
-  /** Undefined before the first read, and outside a run. */
-  #generation: number | undefined;
-  /** An upper bound of the leader's clock less the local one, for the checkpoints created before `localTime`. */
-  #clockBound: { offset: number; localTime: number } | undefined;
+export function findLastPosition(positions: Position[]): Position {
+  return positions.reduce((a, b) => (comparePositions(a, b) > 0 ? a : b), []);
+}
 
-  observeLog(log: ThreadLog): void {
-    this.#generation ??= log.nextGeneration;
-  }
-
-  /** Keeps one slow commit from changing the order of a backlog of checkpoints. */
-  observeCommit(log: ThreadLog, { namespace, checkpointId }: CheckpointKey): void {
-    const creationTime = log.getCheckpoint(namespace, checkpointId)?.creationTime;
-    const localTime = parseLocalTime(checkpointId);
-    if (creationTime === undefined || localTime === undefined) return;
-    this.#clockBound = { offset: creationTime - localTime, localTime: Date.now() };
-  }
-
-  createFields(log: ThreadLog, key: CheckpointKey, parentId: string | undefined, isAborted: boolean): CheckpointOrder {
-    const fields: CheckpointOrder = { generation: this.#generation ?? log.nextGeneration, clockId };
-    const [localTime, bound] = [parseLocalTime(key.checkpointId), this.#clockBound];
-    if (localTime !== undefined) {
-      fields.age = Math.max(0, Date.now() - localTime);
-      if (bound && localTime < bound.localTime) fields.creationTime = localTime + bound.offset;
-    }
-    const latest = log.latestCheckpoints.get(key.namespace);
-    if (!latest || [parentId, key.checkpointId].includes(latest.checkpointId)) return fields;
-    if ((latest.generation ?? 0) < (this.#generation ?? Infinity)) return fields;
-    if (!isAborted && latest.clockId !== clockId) fields.concurrentId = latest.checkpointId;
-    else if (isAborted || latest.checkpointId > key.checkpointId) fields.successorId = latest.checkpointId;
-    return fields;
-  }
+/** Returns the least position that ends with `checkpointId` and precedes none of `lowerBounds`. */
+export function createPosition(lowerBounds: Position[], checkpointId: string): Position {
+  const bound = findLastPosition(lowerBounds);
+  // Checkpoints of two namespaces can have one ID.
+  return bound.at(-1) === checkpointId ? bound : [...bound.filter((otherId) => otherId >= checkpointId), checkpointId];
 }

@@ -1,6 +1,6 @@
 // Selects the records that a prune keeps.
-import type { CheckpointMetadata } from "@langchain/langgraph-checkpoint";
-import { type CheckpointRecord, getStoredValues, type ThreadRecord } from "./langgraph-log.js";
+import type { Checkpoint, CheckpointMetadata } from "@langchain/langgraph-checkpoint";
+import { type CheckpointRecord, findEmptyVersions, getStoredValues, type ThreadRecord } from "./langgraph-log.js";
 import { isStatefulSubgraph, type ThreadReader } from "./langgraph-reader.js";
 
 /**
@@ -29,9 +29,16 @@ export async function selectLatestRecords(reader: ThreadReader): Promise<ThreadR
       ? checkpoints.has(checkpoint)
       : mayGetCheckpoint(reader, record, namespacesPastLatest.has(namespace));
     if (!isRetained) continue;
-    records.push(record.kind === "writes" ? record : { ...record, values: await reader.findValues(record) });
+    records.push(record.kind === "writes" ? record : await addInheritedValues(reader, record));
   }
   return records;
+}
+
+async function addInheritedValues(reader: ThreadReader, record: CheckpointRecord): Promise<CheckpointRecord> {
+  const versions = (await reader.loadValue<Checkpoint>(record.checkpoint)).channel_versions;
+  const values = reader.log.getValues(record, versions);
+  const filledChannels = values.map(({ channel }) => channel);
+  return { ...record, values, emptyVersions: findEmptyVersions(versions, filledChannels) };
 }
 
 /**

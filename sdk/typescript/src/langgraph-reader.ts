@@ -14,6 +14,7 @@ import { createConfig } from "./langgraph-arguments.js";
 import type { StoredValue } from "./langgraph-chunks.js";
 import { findTruncatedChannel, findUnresolvedChannels, getDeltaChannels } from "./langgraph-deltas.js";
 import type { ChannelValue, CheckpointRecord, TaskWrite, ThreadLog } from "./langgraph-log.js";
+import type { PositionedCheckpoint } from "./langgraph-order.js";
 
 export type DeltaHistories = Awaited<ReturnType<BaseCheckpointSaver["getDeltaChannelHistory"]>>;
 
@@ -110,31 +111,15 @@ export class ThreadReader {
     if (next?.parentId !== undefined && !(await this.findCheckpoint(namespace, next.parentId))) {
       throw new HistoryChangedError(`${state} was pruned`);
     }
-    if (next && (await this.#hasAmbiguousOrder(next, beforeId))) {
-      throw new HistoryChangedError(
-        `the copy of this thread does not determine ${state}; ` +
-          "copy the idle thread oldest first to a new thread_id",
-      );
-    }
-  }
-
-  /**
-   * Reports whether a subgraph's checkpoint was copied after all of the root graph, although its ID is lower.
-   * If its listing is unknown, it is either older, or from an unfinished run on a slow clock.
-   */
-  async #hasAmbiguousOrder(record: CheckpointRecord, beforeId: string): Promise<boolean> {
-    if (!record.mayBeCopy || record.listedAfter) return false;
-    const rootId = await this.getEnclosingId(record, "");
-    if (!rootId || rootId >= beforeId || this.log.getCheckpoint("", rootId)) return false;
-    const root = this.log.findCheckpoints("", undefined).find(({ mayBeCopy }) => mayBeCopy);
-    return root !== undefined && !(await this.isBefore(record, root));
   }
 
   /** Returns undefined if the values of a format 1 thread were deleted before its log. */
   async loadTuple(threadId: string, record: CheckpointRecord): Promise<CheckpointTuple | undefined> {
     const { namespace, checkpointId, parentId } = record;
     const writes = this.log.getWrites(namespace, checkpointId);
-    const checkpoint = await this.loadValue<Checkpoint>(record.checkpoint);
+    const checkpoint = await this.loadValue<PositionedCheckpoint>(record.checkpoint);
+    const follows = this.log.getPosition(record).slice(0, -1);
+    if (follows.length > 0) checkpoint.qcommit_follows = follows;
     const values: [string, unknown][] = [];
     for (const { channel, value } of this.log.getValues(record, checkpoint.channel_versions)) {
       if (!value) return undefined;
@@ -177,9 +162,8 @@ export class ThreadReader {
     const enclosing = this.log.getCheckpoint(bound.namespace, enclosingId ?? "");
     const hasLaterId = !enclosing && (enclosingId ?? "") > bound.checkpointId;
     if (hasLaterId && (await this.loadValue<CheckpointMetadata>(bound.metadata)).step === stubStep) return false;
-    // A later run can replay an earlier checkpoint. In a copy, only the listing has the original order.
-    const isLaterRun = !record.mayBeCopy && (record.generation ?? 0) > (bound.generation ?? 0);
-    if ((isLaterRun || record.listedAfter) && this.log.compareOrder(record, bound) > 0) return false;
+    // A later run can replay an earlier checkpoint.
+    if (this.log.compareOrder(record, bound) > 0) return false;
     return this.log.compareOrder(enclosing ?? record, bound) < 0;
   }
 

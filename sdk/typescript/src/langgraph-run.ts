@@ -4,7 +4,7 @@
 // also has the earlier ones. Each write of a run is conditional on them, and never waits.
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { type CheckpointKey, createKey, type TaskWrite, type ThreadLog } from "./langgraph-log.js";
-import { RunOrder } from "./langgraph-order.js";
+import { RunOrder } from "./langgraph-overlap.js";
 
 type WriteKey = Pick<TaskWrite, "taskId" | "writeIndex">;
 

@@ -53,12 +53,23 @@ export class ThreadSession extends CachedSession<ThreadLog, ThreadChange> {
   }
 
   /** Replaces the records atomically with those that `select` returns. */
-  retainRecords(select: (log: ThreadLog) => Promise<ThreadRecord[]>): Promise<void> {
+  retainRecords(ownsUnmarked: boolean, select: (log: ThreadLog) => Promise<ThreadRecord[]>): Promise<void> {
     return this.runWrite(async () => {
       await this.refreshState();
+      if (!this.state.owner) await checkStoredOwner(this.client, this.sessionId, this.owner, ownsUnmarked);
       const records = await select(this.state);
       if (records.length === this.state.getRecords().length && !this.hasIncompleteWrite) return;
       await this.replaceRecords(markRecords(this.state.exportRecords(records), this.state.owner));
+    });
+  }
+
+  /** Deletes the percent-encoded session first, because it would become visible without this one. */
+  deleteThread(ownsUnmarked: boolean): Promise<void> {
+    return this.runInOrder(async () => {
+      await checkStoredOwner(this.client, this.sessionId, this.owner, ownsUnmarked);
+      await this.#encodedSession?.deleteThread(ownsUnmarked).catch(ignoreInaccessibleId);
+      await this.deleteStoredData();
+      await finishWrite(this.sessionId, () => this.client.delete(this.#valuesId).catch(ignoreInaccessibleId));
     });
   }
 
@@ -125,14 +136,6 @@ export class ThreadSession extends CachedSession<ThreadLog, ThreadChange> {
     this.#isMigrated = true;
   }
 
-  /** Deletes the percent-encoded session first, because it would become visible without this one. */
-  protected override async deleteStoredData(): Promise<void> {
-    await checkStoredOwner(this.client, this.sessionId, this.owner);
-    await this.#encodedSession?.deleteSession().catch(ignoreInaccessibleId);
-    await super.deleteStoredData();
-    await finishWrite(this.sessionId, () => this.client.delete(this.#valuesId).catch(ignoreInaccessibleId));
-  }
-
   async #hasVersion1Sessions(): Promise<boolean> {
     const encoded = this.#encodedSession;
     const reads = (encoded ? [encoded.sessionId, encoded.#valuesId] : [this.#valuesId]).map((sessionId) =>
@@ -151,7 +154,7 @@ export class ThreadSession extends CachedSession<ThreadLog, ThreadChange> {
   }
 
   async #deleteVersion1Sessions(): Promise<void> {
-    await this.#encodedSession?.deleteSession().catch(ignoreInaccessibleId);
+    await this.#encodedSession?.deleteThread(true).catch(ignoreInaccessibleId);
     await this.client.delete(this.#valuesId).catch(ignoreInaccessibleId);
   }
 }

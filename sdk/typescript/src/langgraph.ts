@@ -25,9 +25,10 @@ import {
   validateWrites,
 } from "./langgraph-arguments.js";
 import { type ChunkEncoder, formatVersion, type SerializedValue } from "./langgraph-chunks.js";
-import { findMissingHistory, getDependencies, hasInheritedValues, mayBeCopy } from "./langgraph-conditions.js";
-import type { ThreadLog, ThreadRecord } from "./langgraph-log.js";
-import { RunOrder } from "./langgraph-order.js";
+import { findMissingHistory, findPosition, getDependencies, hasInheritedValues } from "./langgraph-conditions.js";
+import { findEmptyVersions, type ThreadLog, type ThreadRecord } from "./langgraph-log.js";
+import type { PositionedCheckpoint } from "./langgraph-order.js";
+import { RunOrder } from "./langgraph-overlap.js";
 import { ignoreForeignThread } from "./langgraph-owner.js";
 import { selectLatestRecords } from "./langgraph-prune.js";
 import { type DeltaHistories, ThreadReader } from "./langgraph-reader.js";
@@ -36,9 +37,6 @@ import { ThreadStore } from "./langgraph-store.js";
 import { validateOptions } from "./options.js";
 import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
 
-/** Passes the position of a checkpoint from `list` to the `put` of any saver. */
-const listedAfterByCheckpoint = new WeakMap<Checkpoint, string[]>();
-
 /** The options of {@link QcommitSaver}. */
 export interface QcommitSaverOptions {
   /** The prefix of the session IDs. Default "langgraph/". */
@@ -46,6 +44,8 @@ export interface QcommitSaverOptions {
   serde?: SerializerProtocol;
   /** The stored bytes of the recently used threads that stay in memory. Default 64 MiB. */
   cacheSize?: number;
+  /** Lets `deleteThread` and `prune` remove threads without a stored owner. Set it if no other saver's prefix overlaps. */
+  ownsUnmarkedThreads?: boolean;
 }
 
 /** The options of {@link QcommitSaver.prune}. */
@@ -60,6 +60,7 @@ export interface PruneOptions {
  */
 export class QcommitSaver extends BaseCheckpointSaver {
   readonly #threads: ThreadStore;
+  readonly #ownsUnmarkedThreads: boolean;
   /** The log that served each tuple, by the tuple's config. A prune can precede the read of its delta channels. */
   readonly #tupleLogs = new WeakMap<RunnableConfig, WeakRef<ThreadLog>>();
 
@@ -68,6 +69,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
     validateOptions(options, saverSchema);
     super(options.serde);
     this.#threads = new ThreadStore(client, options.prefix ?? "langgraph/", options.cacheSize);
+    this.#ownsUnmarkedThreads = options.ownsUnmarkedThreads ?? false;
   }
 
   /** The random fraction keeps the values of two forks of a thread distinct. */
@@ -88,6 +90,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
       if (hidesState) throw createMissingCheckpointError(threadId, checkpointId);
       return undefined;
     }
+    if (!run) reader.log.readPositions.set(record, reader.log.lastPosition);
     if (run && namespace === "") run.hasLoadedRoot = true;
     run?.addWrites(record, reader.log.getWrites(namespace, record.checkpointId));
     const tuple = await reader.loadTuple(threadId, record);
@@ -129,14 +132,11 @@ export class QcommitSaver extends BaseCheckpointSaver {
       const isReplay = isRunConfig(config) && namespace && beforeId && options.limit === 1;
       const boundId = isReplay && run?.isUnstoredCheckpoint(reader.log, beforeId) ? undefined : beforeId;
       if (isReplay && boundId) await reader.checkReplay(namespace, boundId);
-      let listedAfter: string[] = [];
       for await (const record of reader.listCheckpoints(namespace, checkpointId, boundId)) {
         const metadata = await reader.loadValue<Record<string, unknown>>(record.metadata);
         if (!filter.every(([key, value]) => isDeepStrictEqual(metadata[key], value))) continue;
         const tuple = await reader.loadTuple(listedId, record);
         if (!tuple) continue;
-        listedAfterByCheckpoint.set(tuple.checkpoint, listedAfter);
-        listedAfter = [record.namespace, record.checkpointId];
         yield tuple;
         if (--remainingCount <= 0) return;
       }
@@ -160,12 +160,19 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const pendingValues = versions
       .filter(([channel]) => Object.hasOwn(newVersions, channel))
       .map(async ([channel, version]) => ({ channel, version, value: await this.#serialize(channelValues[channel]) }));
+    const emptyVersions = findEmptyVersions(newVersions, Object.keys(channelValues));
+    const storedCheckpoint: PositionedCheckpoint = { ...checkpoint, channel_values: {} };
+    delete storedCheckpoint.qcommit_follows;
     const [serializedCheckpoint, serializedMetadata, values] = await Promise.all([
-      this.#serialize({ ...checkpoint, channel_values: {} }),
+      this.#serialize(storedCheckpoint),
       this.#serialize(metadata),
       Promise.all(pendingValues),
     ]);
-    const child = { namespace, parentId, checkpoint, metadata, inheritedVersions, belongsToRun: isRunConfig(config) };
+    const updatesStoredState =
+      ["update", "fork"].includes(metadata.source) &&
+      Object.keys(checkpoint.channel_versions).some((channel) => !Object.hasOwn(newVersions, channel));
+    const belongsToRun = isRunConfig(config);
+    const child = { namespace, parentId, checkpoint, metadata, inheritedVersions, belongsToRun, updatesStoredState };
     const run = getRun(config);
     const [key, order] = [{ namespace, checkpointId }, run?.order ?? new RunOrder()];
     const attempt = { hasInheritedValues: false };
@@ -178,12 +185,12 @@ export class QcommitSaver extends BaseCheckpointSaver {
         namespace,
         checkpointId,
         parentId,
+        follows: findPosition(log, child, run).slice(0, -1),
         ...order.createFields(log, key, parentId, config.signal?.aborted ?? false),
-        mayBeCopy: mayBeCopy(child) || undefined,
-        listedAfter: listedAfterByCheckpoint.get(checkpoint),
         checkpoint: encoder.encodeValue(serializedCheckpoint),
         metadata: encoder.encodeValue(serializedMetadata),
         values: values.map((entry) => ({ ...entry, value: encoder.encodeValue(entry.value) })),
+        emptyVersions,
       };
     };
     const storedLog = await this.#threads.appendRecord(threadId, {
@@ -232,7 +239,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
 
   async deleteThread(threadId: string): Promise<void> {
     validateThreadId("threadId", threadId);
-    await this.#threads.useSession(threadId, (session) => session.deleteSession());
+    await this.#threads.useSession(threadId, (session) => session.deleteThread(this.#ownsUnmarkedThreads));
   }
 
   /**
@@ -246,8 +253,10 @@ export class QcommitSaver extends BaseCheckpointSaver {
     for (const threadId of threadIds) {
       await this.#threads.useSession(threadId, (session) =>
         options.strategy === "delete"
-          ? session.deleteSession()
-          : session.retainRecords((log) => selectLatestRecords(new ThreadReader(log, this.serde))),
+          ? session.deleteThread(this.#ownsUnmarkedThreads)
+          : session.retainRecords(this.#ownsUnmarkedThreads, (log) =>
+              selectLatestRecords(new ThreadReader(log, this.serde)),
+            ),
       );
     }
   }

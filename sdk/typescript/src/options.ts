@@ -54,7 +54,7 @@ const validatePositive: Validator = (name, value) => validateInteger(name, value
 /** The options that the adapters with a cache share. */
 export const adapterSchema = { prefix: validateKey, cacheSize: validatePositive };
 
-function validateBoolean(name: string, value: unknown): void {
+export function validateBoolean(name: string, value: unknown): void {
   if (typeof value !== "boolean") throw createTypeError(name, value, "a boolean");
 }
 

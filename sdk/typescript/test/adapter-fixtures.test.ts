@@ -30,10 +30,18 @@ test.each([
   ["51fb73e", "delta", ["1", "2"]],
   ["51fb73e", "pruned", ["1", "2"]],
   ["51fb73e", "corrupted", ["1"]],
+  ["b9f5e58", "user/intact", ["1", "2"]],
+  ["b9f5e58", "delta", ["1", "2"]],
+  ["b9f5e58", "pruned", ["1", "2"]],
+  ["b9f5e58", "copied newest first", ["1", "2"]],
+  ["b9f5e58", "serialized newest first", ["1", "2"]],
 ])("opens and continues a LangGraph thread of release %s: %s", async (release, threadId, names) => {
   for (const prunesFirst of [false, true]) {
     const prefix = `${await loadFixture(release)}langgraph/`;
-    const [saver, options] = [new QcommitSaver(cluster.client, { prefix }), { isDelta: threadId === "delta" }];
+    const [saver, options] = [
+      new QcommitSaver(cluster.client, { prefix, ownsUnmarkedThreads: release !== "b9f5e58" }),
+      { isDelta: threadId === "delta" },
+    ];
     const chat = createChat(saver, options);
     const history: unknown[] = [];
     for await (const state of chat.graph.getStateHistory(createThreadConfig(threadId))) history.push(state.values);
@@ -46,7 +54,7 @@ test.each([
   }
 });
 
-test.each(["73c4f65", "51fb73e"])("opens an Agents SDK session of release %s", async (release) => {
+test.each(["73c4f65", "51fb73e", "b9f5e58"])("opens an Agents SDK session of release %s", async (release) => {
   const session = new QcommitSession(cluster.client, `${await loadFixture(release)}agents`);
   expect(await session.getItems()).toEqual([
     { role: "user", content: "é\ud83d" },
@@ -54,10 +62,22 @@ test.each(["73c4f65", "51fb73e"])("opens an Agents SDK session of release %s", a
   ]);
 });
 
-test("opens the Claude transcripts of release 51fb73e", async () => {
-  const store = new QcommitSessionStore(cluster.client, { prefix: `${await loadFixture("51fb73e")}claude/` });
+test.each(["51fb73e", "b9f5e58"])("opens the Claude transcripts of release %s", async (release) => {
+  const store = new QcommitSessionStore(cluster.client, { prefix: `${await loadFixture(release)}claude/` });
   const key = { projectKey: "project", sessionId: "session" };
   expect(await store.load(key)).toEqual([{ type: "user", uuid: "1" }]);
   expect(await store.load({ ...key, subpath: "a" })).toEqual([{ type: "user", uuid: "2" }]);
   expect(await store.listSessions("project")).toMatchObject([{ sessionId: "session" }]);
 });
+
+test.each(["branches", "copied branches"])(
+  "keeps the order of the thread %j of release b9f5e58, against its IDs",
+  async (threadId) => {
+    const saver = new QcommitSaver(cluster.client, { prefix: `${await loadFixture("b9f5e58")}langgraph/` });
+    const ids: string[] = [];
+    for await (const { checkpoint } of saver.list(createThreadConfig(threadId))) ids.push(checkpoint.id);
+    expect(ids).toEqual(["1", "3", "2"]);
+    await saver.prune([threadId]);
+    expect((await saver.get(createThreadConfig(threadId)))?.id).toBe("1");
+  },
+);

@@ -2,19 +2,14 @@
 import { randomUUID } from "node:crypto";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { Annotation, DeltaChannel, START, StateGraph } from "@langchain/langgraph";
-import { type CheckpointTuple, emptyCheckpoint } from "@langchain/langgraph-checkpoint";
+import { emptyCheckpoint } from "@langchain/langgraph-checkpoint";
 import { expect, test } from "vitest";
 import { QcommitSaver } from "../src/langgraph.js";
 import { useCluster } from "./cluster.js";
+import { collectItems, copyTuples } from "./thread-copies.js";
 
 const cluster = useCluster();
 const config = { configurable: { thread_id: "thread" } };
-
-async function collectItems<Item>(iterable: AsyncIterable<Item>): Promise<Item[]> {
-  const items: Item[] = [];
-  for await (const item of iterable) items.push(item);
-  return items;
-}
 
 function createThread(snapshotFrequency: number) {
   const saver = new QcommitSaver(cluster.client, { prefix: `${randomUUID()}/` });
@@ -30,18 +25,6 @@ function createThread(snapshotFrequency: number) {
     listTuples: () => collectItems(saver.list(config)),
     readHistory: () => collectItems(graph.getStateHistory(config)),
   };
-}
-
-async function copyTuples(saver: QcommitSaver, tuples: CheckpointTuple[]) {
-  for (const { checkpoint, metadata, pendingWrites = [], ...tuple } of tuples) {
-    const configurable = { ...tuple.config.configurable, checkpoint_id: undefined };
-    const parentConfig = tuple.parentConfig ?? { configurable };
-    const storedConfig = await saver.put(parentConfig, checkpoint, metadata as never, checkpoint.channel_versions);
-    for (const taskId of new Set(pendingWrites.map(([id]) => id))) {
-      const writes = pendingWrites.filter(([id]) => id === taskId).map(([, ...write]) => write);
-      await saver.putWrites(storedConfig, writes, taskId);
-    }
-  }
 }
 
 test.each(["newest", "oldest"])("copies a forked thread %s first", async (order) => {
@@ -111,13 +94,16 @@ test.each([
   }
 });
 
-test("orders a later put with a lower ID after a copy", async () => {
-  const [source, target] = [createThread(100), createThread(100)];
-  await storeCheckpoints(source.saver, "8 98");
-  await copyTuples(target.saver, await source.listTuples());
-  await storeCheckpoints(target.saver, "1");
-  expect((await target.saver.get(config))?.id).toBe("1");
-});
+test.each(["8 9 1", "8 98 19"])(
+  "orders the checkpoints %s by their IDs, but a child after its parent",
+  async (entries) => {
+    const [source, target] = [createThread(100), createThread(100)];
+    await storeCheckpoints(source.saver, entries);
+    await copyTuples(target.saver, structuredClone(await source.listTuples()));
+    for (const { saver } of [source, target])
+      expect((await saver.get(config))?.id).toBe(entries === "8 9 1" ? "9" : "1");
+  },
+);
 
 /** Returns the ID of the checkpoint from which a run starts the subgraph in a replay. */
 async function findReplayedId(saver: QcommitSaver, beforeId: string) {
@@ -128,14 +114,14 @@ async function findReplayedId(saver: QcommitSaver, beforeId: string) {
   return (await collectItems(saver.list(runConfig, options)))[0]?.checkpoint.id;
 }
 
-test("orders a subgraph in a newest-first copy, or refuses its replay if the direction is unknown", async () => {
+test("orders a subgraph in a newest-first copy, also of a serialized listing", async () => {
   const [source, target, serializedTarget] = [createThread(100), createThread(100), createThread(100)];
   await storeCheckpoints(source.saver, "2", "1");
   await storeCheckpoints(source.saver, "3");
   await copyTuples(target.saver, await source.listTuples());
   expect(await findReplayedId(target.saver, "3")).toBe("2");
   await copyTuples(serializedTarget.saver, structuredClone(await source.listTuples()));
-  await expect(findReplayedId(serializedTarget.saver, "3")).rejects.toThrow("oldest first");
+  expect(await findReplayedId(serializedTarget.saver, "3")).toBe("2");
 });
 
 test("orders a run's unstored checkpoint after the stored ones", async () => {

@@ -101,12 +101,13 @@ const initializers = {
 
 for (const [state, initialize] of Object.entries(initializers)) {
   const isMissing = state === "a missing thread";
+  const ownsUnmarkedThreads = state === "a format 1 thread";
   const operations = createOperations(isMissing ? putFirstCheckpoint : putCheckpoint);
   test.concurrent.each<[keyof typeof operations, keyof typeof operations, number[]]>([
     ["put2", "delete", [isMissing ? 2 : 0]],
-    ["put2", "recreate", [isMissing ? 2 : 3]],
+    ["put2", "recreate", [3]],
     ["put3", "put2", [3]],
-    ["put2", "put3", [2]],
+    ["put2", "put3", [3]],
     ["put2", "read", [2]],
     ["prune", "put3", [2, 3]],
     ["prune", "delete", isMissing ? [0, 2] : [0]],
@@ -123,17 +124,19 @@ for (const [state, initialize] of Object.entries(initializers)) {
     for (let requestIndex = 0; ; requestIndex++) {
       const prefix = `${randomUUID()}/`;
       await initialize(prefix);
-      const saver = new QcommitSaver(cluster.client, { prefix });
+      const saver = new QcommitSaver(cluster.client, { prefix, ownsUnmarkedThreads });
       const runOperation = (name: typeof first, operationSaver: QcommitSaver, otherName: string) =>
         operations[name](operationSaver).catch((error: unknown) => {
           const mayFail = !isMissing && name !== "recreate" && ["delete", "recreate"].includes(otherName);
           if (!mayFail || !(error instanceof HistoryChangedError)) throw error;
         });
       const { client, isIntercepted } = interceptRequest(requestIndex, () => runOperation(second, saver, first));
-      await runOperation(first, new QcommitSaver(client, { prefix }), second);
+      await runOperation(first, new QcommitSaver(client, { prefix, ownsUnmarkedThreads }), second);
       if (!isIntercepted()) return;
       const step = await readStep(saver);
       expect(expectedSteps, `request ${requestIndex}`).toContain(step);
+      const secondConfig = { configurable: { thread_id: threadId, checkpoint_id: "2" } };
+      if (first.startsWith("put") && second.startsWith("put")) expect(await saver.get(secondConfig)).toBeDefined();
       if (step === 0 && first !== "write" && second !== "write") expect(await listSessionIds(prefix)).toEqual([]);
     }
   });
@@ -143,9 +146,11 @@ for (const [state, initialize] of Object.entries(initializers)) {
       const prefix = `${randomUUID()}/`;
       await initialize(prefix);
       const { client, isIntercepted } = interceptRequest(requestIndex, () => Promise.reject(new Error("crash")));
-      await operations[name](new QcommitSaver(client, { prefix })).catch(() => expect(isIntercepted()).toBe(true));
+      await operations[name](new QcommitSaver(client, { prefix, ownsUnmarkedThreads })).catch(() =>
+        expect(isIntercepted()).toBe(true),
+      );
       if (!isIntercepted()) return;
-      const saver = new QcommitSaver(cluster.client, { prefix });
+      const saver = new QcommitSaver(cluster.client, { prefix, ownsUnmarkedThreads });
       const step = await readStep(saver);
       expect(step).toBeLessThan(2);
       await (step === 0 ? putFirstCheckpoint : putCheckpoint)(saver, 3);
@@ -188,7 +193,7 @@ test("refuses a checkpoint after another worker has deleted its parent", async (
 test("stores a whole checkpoint after another worker has pruned its parent", async () => {
   const saver = new QcommitSaver(cluster.client, { prefix: "pruned/" });
   await putCheckpoint(saver, 1);
-  for (const id of ["a", "b"]) {
+  for (const id of ["21", "22"]) {
     await saver.put(config, { ...emptyCheckpoint(), id }, metadata, {});
     await new QcommitSaver(cluster.client, { prefix: "pruned/" }).prune([threadId]);
   }
@@ -318,5 +323,21 @@ test("deletes only its own thread while the object store is unavailable", async 
   await expect(deletion).rejects.toThrow(StoreUnavailableError);
   expect(await listSessionIds(prefix)).toHaveLength(1);
   await innerSaver.deleteThread(threadId);
+  expect(await listSessionIds(prefix)).toEqual([]);
+});
+
+test("removes a thread without an owner only if it cannot be another saver's, or the caller claims it", async () => {
+  const prefix = `${randomUUID()}/`;
+  for (const id of ["a", "inner/a"]) await putVersion1Thread(prefix, prefix + id);
+  const saver = new QcommitSaver(cluster.client, { prefix });
+  await saver.deleteThread("a");
+  await expect(saver.deleteThread("inner/a")).rejects.toThrow("ownsUnmarkedThreads");
+  await expect(saver.prune(["inner/a"])).rejects.toThrow("ownsUnmarkedThreads");
+  const innerSaver = new QcommitSaver(cluster.client, { prefix: `${prefix}inner/`, ownsUnmarkedThreads: true });
+  expect((await innerSaver.get({ configurable: { thread_id: "a" } }))?.channel_values).toEqual({
+    constant: "a",
+    step: 1,
+  });
+  await innerSaver.deleteThread("a");
   expect(await listSessionIds(prefix)).toEqual([]);
 });

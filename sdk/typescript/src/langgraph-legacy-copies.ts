@@ -1,4 +1,4 @@
-// Restores the order of a thread that is copied newest first.
+// Decodes the order of a thread that the SDK of release 0.4.0 copied newest first. This is part of the stored format.
 //
 // That direction needs proof: a checkpoint is stored after its child, or directly after its newer neighbor in a
 // listing. The copied checkpoints between the two are then reversed. IDs only extend such a range, by checkpoints whose

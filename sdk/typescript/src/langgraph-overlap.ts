@@ -1,0 +1,64 @@
+// Orders the checkpoints of overlapping runs by their creation, without comparing the clocks of two workers.
+//
+// LangGraph stores the checkpoints of a stopped run in the background, so they can follow those of the next run.
+import { randomBytes } from "node:crypto";
+import type { CheckpointKey, ThreadLog } from "./langgraph-log.js";
+import { comparePositions, type Position } from "./langgraph-order.js";
+
+/** The fields of a checkpoint record that order overlapping runs. Times are in milliseconds. */
+export interface OverlapFields {
+  /** The checkpoint of another run that was stored earlier, but that this one precedes. */
+  successorId?: string;
+  /** The latest checkpoint of another run. This one precedes it if that has a later `creationTime`, and else follows it. */
+  concurrentId?: string;
+  /** Identifies the process whose clock is in `checkpointId`. */
+  clockId?: string;
+  /** The time from the creation to the commit's request, on the worker's clock. */
+  age?: number;
+  /** An upper bound on the leader's clock. A reader lowers it to the commit time less `age`. */
+  creationTime?: number;
+}
+
+const clockId = randomBytes(6).toString("base64url");
+const uuidEpoch = Date.UTC(1582, 9, 15);
+
+/** Returns the Unix time in milliseconds of a version 6 UUID, or undefined for another ID. */
+function parseLocalTime(checkpointId: string): number | undefined {
+  const digits = /^([\da-f]{8})-([\da-f]{4})-6([\da-f]{3})-/.exec(checkpointId)?.slice(1).join("");
+  return digits === undefined ? undefined : uuidEpoch + Number(BigInt(`0x${digits}`) / 10_000n);
+}
+
+/** The position of one run among the others of its thread. */
+export class RunOrder {
+  /** The thread's last position at the run's first read. Undefined outside a run. */
+  startPosition: Position | undefined;
+  /** An upper bound of the leader's clock less the local one, for the checkpoints created before `localTime`. */
+  #clockBound: { offset: number; localTime: number } | undefined;
+
+  observeLog(log: ThreadLog): void {
+    this.startPosition ??= log.lastPosition;
+  }
+
+  /** Keeps one slow commit from changing the order of a backlog of checkpoints. */
+  observeCommit(log: ThreadLog, { namespace, checkpointId }: CheckpointKey): void {
+    const creationTime = log.getCheckpoint(namespace, checkpointId)?.creationTime;
+    const localTime = parseLocalTime(checkpointId);
+    if (creationTime === undefined || localTime === undefined) return;
+    this.#clockBound = { offset: creationTime - localTime, localTime: Date.now() };
+  }
+
+  createFields(log: ThreadLog, key: CheckpointKey, parentId: string | undefined, isAborted: boolean): OverlapFields {
+    const fields: OverlapFields = { clockId };
+    const [localTime, bound] = [parseLocalTime(key.checkpointId), this.#clockBound];
+    if (localTime !== undefined) {
+      fields.age = Math.max(0, Date.now() - localTime);
+      if (bound && localTime < bound.localTime) fields.creationTime = localTime + bound.offset;
+    }
+    const latest = log.latestCheckpoints.get(key.namespace);
+    if (!latest || [parentId, key.checkpointId].includes(latest.checkpointId)) return fields;
+    if (!this.startPosition || comparePositions(log.getPosition(latest), this.startPosition) <= 0) return fields;
+    if (!isAborted && latest.clockId !== clockId) fields.concurrentId = latest.checkpointId;
+    else if (isAborted || latest.checkpointId > key.checkpointId) fields.successorId = latest.checkpointId;
+    return fields;
+  }
+}
