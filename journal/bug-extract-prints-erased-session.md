@@ -6,4 +6,6 @@
 - **Fix:** the first record, or a snapshot's `PreviousHead`, shows whether the session existed. A missing head is then a conflict, unless a delete in the logs may have been flushed.
 - **Tests:** `TestReplacementConflictsWithErasure` and `TestSnapshotReplacementConflictsWithErasure`.
 - **Cost:** if `--store` comes from a backup that precedes a session's flushed creation, a replacement is skipped and named, as an append already was. `extract` without `--store` prints it.
-- **Open:** `extract-prints-erased-trimmed-session`. One commit with `truncate_from` 0 and a positive `trim_before` has the same log record as a creation with that trim. Skipping both would omit acknowledged creations. A fix needs another field in the record, and has not been attempted.
+- **Second fix:** that evidence cannot be complete. One commit with `truncate_from` 0 and a positive `trim_before` has the same log record as a creation with that trim, and a client can create and delete a session after the restore. So `extract --store` skips and names every session that the bucket lacks or has recreated, unless the operator selects it. Another field in the record was rejected, because it would cover only the first case. The evidence still keeps provably removed sessions out of `--include-new-sessions`.
+- **Cost of the second fix:** the usual extraction directly after a restore needs `--include-new-sessions`, and otherwise exits with 1.
+- **Test:** `TestSessionThatTheBucketLacksOrHasRecreatedNeedsASelection`.

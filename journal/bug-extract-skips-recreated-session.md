@@ -5,4 +5,5 @@
 - **Cause:** a creation sets the rewrite version, so the second creation looked like a truncation of the first.
 - **Fix:** the manifest shows which versions a restore has dropped. No later rewrite can have removed the messages of a dropped creation.
 - **Cost:** such messages are also printed if the client has replaced or deleted the second session and written to it again.
+  They are therefore [printed only if the operator selects them](bug-extract-prints-erased-session.md).
 - **Test:** `TestDroppedCreationDoesNotConflictWithSecondCreation`.

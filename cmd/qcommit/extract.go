@@ -37,6 +37,7 @@ var setAsideLogName = regexp.MustCompile(`-wal-[0-9a-f]{16}`)
 // extraction is one run of the command.
 type extraction struct {
 	allowsSingleReplica bool
+	selection           extract.Selection
 	storeFlags
 	outageFlags
 
@@ -65,12 +66,16 @@ its three replicas, because one alone can be outdated. "qcommit import" removes 
 with an unflushed delete, trim, truncation or replacement of metadata is listed on standard error, as a JSON
 line with the range of flushed messages that remain.
 
-With --store, a session is skipped if repeating its changes would undo later ones in the bucket. The removals
+With --store, a session is skipped if repeating its changes would undo later ones in the bucket. So is each
+session that the bucket lacks or has recreated, because it may be erased, unless a flag includes it. The removals
 in a log that a node has set aside (*-wal-*) are listed only with --store.`,
-		Example: "  qcommit extract --store s3://bucket/prefix old/node-0 old/node-1 > unflushed.jsonl\n" +
-			"  qcommit import --continue-sessions unflushed.jsonl",
+		Example: "  qcommit extract --store s3://bucket/prefix --include-new-sessions old/node-0 old/node-1" +
+			" > unflushed.jsonl\n  qcommit import --continue-sessions unflushed.jsonl",
 		Args: withUsageHint(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if e.storeURL == "" && (e.selection.IncludesNewSessions || len(e.selection.SessionIDs) > 0) {
+				return errors.New("--include-new-sessions and --include-session require --store")
+			}
 			if e.storeURL != "" {
 				if e.store, err = e.openRetryingStore(command, "store", e.storeURL); err != nil {
 					return err
@@ -87,6 +92,10 @@ in a log that a node has set aside (*-wal-*) are listed only with --store.`,
 	}
 	command.Flags().BoolVar(&e.allowsSingleReplica, "allow-single-replica", false,
 		"also extract partitions with one replica or with damage, which can lack commits and hold deleted messages")
+	command.Flags().BoolVar(&e.selection.IncludesNewSessions, "include-new-sessions", false,
+		"also extract the sessions that the logs create; pass it if no client has removed anything since the logs end")
+	command.Flags().StringArrayVar(&e.selection.SessionIDs, "include-session", nil,
+		"also extract the session with this `ID`, although a client may have removed it (repeatable)")
 	e.storeFlags.register(command)
 	e.outageFlags.register(command)
 	return command
@@ -201,7 +210,8 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 			skippedCount)
 	}
 	if e.skippedSessionCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%d sessions were skipped", e.skippedSessionCount))
+		err = errors.Join(err, fmt.Errorf("%d sessions were skipped; --include-new-sessions and --include-session "+
+			"select those that the bucket lacks or has recreated", e.skippedSessionCount))
 	}
 	if e.skippedMetadataCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the metadata of %d sessions was skipped", e.skippedMetadataCount))
@@ -248,7 +258,7 @@ func (e *extraction) skipConflicts(
 		return nil, fmt.Errorf("compare the hashes %v with --store: %w", hashRange, err)
 	}
 	return slices.DeleteFunc(sessions, func(session *extract.Session) bool {
-		conflict := session.DescribeConflict(heads[session.ID].Head, heads[session.ID].Manifest)
+		conflict := e.selection.DescribeSkip(session, heads[session.ID].Head, heads[session.ID].Manifest)
 		if conflict != "" {
 			e.skippedSessionCount++
 			fmt.Fprintf(e.errorOutput, "skipped session %q: %s\n", session.ID, conflict)

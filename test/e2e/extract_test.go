@@ -88,7 +88,8 @@ func TestExtractOutlastsAStoreOutage(t *testing.T) {
 	query.Set("endpoint", proxy.URL)
 	storeURL.RawQuery = query.Encode()
 	var output, errorOutput strings.Builder
-	command := exec.CommandContext(f.ctx, executable, append(arguments, "--store", storeURL.String())...)
+	arguments = append(arguments, "--store", storeURL.String(), "--include-session=cleared")
+	command := exec.CommandContext(f.ctx, executable, arguments...)
 	command.Stdout = &output
 	errorPipe, err := command.StderrPipe()
 	requireNoError(t, err, command.Start())
@@ -104,14 +105,20 @@ func TestExtractOutlastsAStoreOutage(t *testing.T) {
 
 func TestExtractOmitsClearedMetadataAndRefusesUnrelatedStore(t *testing.T) {
 	f, arguments := startFixtureWithUnflushedMetadata(t)
-	requireSubstring(t, string(f.runCommand(append(arguments, "--store", f.StoreURL)...)), "secret")
+	output, err := f.RunCommand(f.ctx, append(arguments, "--store", f.StoreURL)...)
+	requireErrorText(t, err, `skipped session "cleared"`)
+	if len(output) > 0 {
+		t.Fatalf("extract printed %s; expected no session that the bucket lacks", output)
+	}
+	output = f.runCommand(append(arguments, "--store", f.StoreURL, "--include-new-sessions")...)
+	requireSubstring(t, string(output), "secret")
 	for _, node := range f.Nodes {
 		requireNoError(t, node.Start())
 	}
 	requireNoError(t, f.WaitUntilReady(f.ctx))
 	f.commitMetadata("cleared", "")
 	f.flushAll()
-	output, err := exec.CommandContext(f.ctx, executable, append(arguments, "--store", f.StoreURL)...).CombinedOutput()
+	output, err = exec.CommandContext(f.ctx, executable, append(arguments, "--store", f.StoreURL)...).CombinedOutput()
 	if err == nil || strings.Contains(string(output), "secret") {
 		t.Fatalf("extract = %s, %v; expected an error and no metadata", output, err)
 	}

@@ -152,3 +152,41 @@ func TestSnapshotReplacementConflictsWithErasure(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionThatTheBucketLacksOrHasRecreatedNeedsASelection(t *testing.T) {
+	manifest := &format.Manifest{LastVersion: 5}
+	format.StartHistory(manifest, 100)
+	creation := logentry.Head{Version: 7, RewriteVersion: 7, NextIndex: 2}
+	trimmed := logentry.Head{Version: 7, RewriteVersion: 7, FirstIndex: 1, NextIndex: 2}
+	appended := logentry.Head{Version: 7, RewriteVersion: 2, NextIndex: 3}
+	recreated := format.Head{Version: 102, RewriteVersion: 102, NextIndex: 1}
+	selections := []Selection{{SessionIDs: []string{"b"}}, {IncludesNewSessions: true}, {SessionIDs: []string{"a"}}}
+	for name, test := range map[string]struct {
+		head   logentry.Head
+		stored format.Head
+		// skipCount is the number of selections, from the first, that skip the session.
+		skipCount int
+	}{
+		"append to a stored session":   {appended, format.Head{Version: 2, RewriteVersion: 2, NextIndex: 1}, 0},
+		"flushed creation":             {creation, format.Head{Version: 8, RewriteVersion: 7, NextIndex: 3}, 0},
+		"missing creation":             {creation, format.Head{}, 1},
+		"missing trimmed replacement":  {trimmed, format.Head{}, 1},
+		"creation after a tombstone":   {creation, format.Head{Version: 4, IsDeleted: true}, 1},
+		"recreation":                   {creation, recreated, 1},
+		"append to an erased session":  {appended, format.Head{}, 2},
+		"removal beside a later write": {trimmed, recreated, 3},
+	} {
+		var record logentry.Record
+		record.Head, record.MessageCount = test.head, 2
+		if test.head.FirstIndex > 0 {
+			record.Flags = logentry.HasRemoval
+		}
+		session := &Session{ID: "a", KeptEndIndex: test.head.NextIndex}
+		session.addRecord(1, &record)
+		for index, selection := range selections {
+			if cause := selection.DescribeSkip(session, test.stored, manifest); (cause != "") != (index < test.skipCount) {
+				t.Errorf("%s with %+v: DescribeSkip = %q", name, selection, cause)
+			}
+		}
+	}
+}

@@ -153,6 +153,11 @@ func (s *Session) isLaterHead(stored format.Head) bool {
 		!slices.Contains(s.writes, headID{stored.Version, stored.UpdateTime})
 }
 
+// undoesLaterWrite reports whether repeating the session's removal could remove a write that only stored has.
+func (s *Session) undoesLaterWrite(stored format.Head) bool {
+	return s.HasRemoval && !stored.IsDeleted && s.isLaterHead(stored)
+}
+
 // OmitOutdatedMetadata removes the metadata if a later write in stored may have cleared or replaced it.
 func (s *Session) OmitOutdatedMetadata(stored format.Head) (isOmitted bool) {
 	if s.Head.Metadata == "" || s.Head.Metadata == stored.Metadata || !s.isLaterHead(stored) {
@@ -184,7 +189,7 @@ func (s *Session) DescribeConflict(stored format.Head, manifest *format.Manifest
 	switch {
 	case isLater && stored.IsDeleted && !s.Head.IsDeleted, stored.Version == 0 && s.isExpectedInBucket(manifest):
 		return "the bucket no longer has the session"
-	case isLater && !stored.IsDeleted && s.HasRemoval:
+	case s.undoesLaterWrite(stored):
 		return fmt.Sprintf("the bucket has version %d, which the logs lack, and which their removal could undo",
 			stored.Version)
 	case isLater && !stored.IsDeleted && (isRewritten || stored.FirstIndex > s.KeptEndIndex):
