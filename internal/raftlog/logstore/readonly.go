@@ -31,6 +31,7 @@ func OpenReadOnly(options Options) (*ReadOnlyStore, error) {
 		options: options, log: log, groups: map[uint64]*Group{}, metadata: map[string][]byte{},
 		cache: entryCache{capacity: cmp.Or(options.CacheSize, defaultCacheSize)},
 	}}
+	r.store.archiver.store = r.store
 	if err := r.replayIntactRecords(recovery); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log store: %w", err), log.Close())
 	}
