@@ -16,22 +16,28 @@ func init() { commandConstructors = append(commandConstructors, newRecoverComman
 const recoverWarning = `Acknowledged commits and deletes that only the lost nodes had are gone, and
 unacknowledged ones on a survivor take effect. A lost node that starts again rejoins as a new one.`
 
+const withoutStoreWarning = `If all disks of a partition were restored from snapshots, it serves their old state until
+the store answers, and the commits of that time are kept only for qcommit extract.`
+
 var errRecoveryNotForced = errors.New("nothing was changed; add --force to recover")
 
 func newRecoverCommand() *cobra.Command {
 	var flags clientFlags
 	request := &pb.RecoverRequest{}
 	command := &cobra.Command{
-		Use:   "recover {NODE... | --from-bucket [NODE...]}",
-		Short: "Resume partitions that have lost two replicas, or whose disks are older than the bucket",
+		Use:   "recover {NODE... | --from-bucket [NODE...] | --without-store}",
+		Short: "Resume partitions that wait for lost nodes or the store, or whose disks are older than the bucket",
 		Long: "Declare the disks of the named nodes (addresses or IDs) permanently lost, " +
 			"and resume each group that has no\n" +
-			"quorum without them from its newest surviving log. Without --force, only report what would happen.\n\n" +
+			"quorum without them, or waits for them, from its newest surviving log. Without --force, only report what\n" +
+			"would happen.\n\n" +
 			recoverWarning + "\n\nWith --from-bucket: suspend writes, flush, and restart all nodes except the\n" +
-			"named ones as a new cluster with the content of the bucket.\n\n" + fromBucketWarning,
+			"named ones as a new cluster with the content of the bucket.\n\n" + fromBucketWarning +
+			"\n\nWith --without-store: let the partitions whose replicas have all restarted serve during an outage of\n" +
+			"the object store.\n\n" + withoutStoreWarning,
 		Example: "  qcommit recover --endpoints 10.0.0.1:7400 10.0.0.2:7400 10.0.0.3:7400 --force",
 		Args: withUsageHint(func(command *cobra.Command, arguments []string) error {
-			if request.FromBucket {
+			if request.FromBucket || request.WithoutStore {
 				return nil
 			}
 			return cobra.MinimumNArgs(1)(command, arguments)
@@ -46,7 +52,12 @@ func newRecoverCommand() *cobra.Command {
 				return err
 			}
 			if err := flags.printMessage(command.OutOrStdout(), response, func() {
-				printRecovery(command.OutOrStdout(), response)
+				if request.WithoutStore {
+					printRecoveredGroups(command.OutOrStdout(), "that wait for the object store", response.WaitingGroups)
+					fmt.Fprintln(command.OutOrStdout(), withoutStoreWarning)
+				} else {
+					printRecovery(command.OutOrStdout(), response)
+				}
 			}); err != nil {
 				return err
 			}
@@ -67,9 +78,21 @@ func newRecoverCommand() *cobra.Command {
 }
 
 func printRecovery(output io.Writer, response *pb.RecoverResponse) {
-	fmt.Fprintf(output, "Lost nodes: %s\nGroups without a quorum: %d\n",
-		strings.Join(response.LostNodeIds, ", "), len(response.Groups))
-	for _, group := range response.Groups {
+	fmt.Fprintf(output, "Lost nodes: %s\n", strings.Join(response.LostNodeIds, ", "))
+	if len(response.WaitingGroups) > 0 {
+		printRecoveredGroups(output, "in which a restarted replica waits for a lost node", response.WaitingGroups)
+	}
+	if len(response.Groups) == 0 && len(response.WaitingGroups) > 0 {
+		fmt.Fprintln(output, "No acknowledged commit is lost, unless a restarted node's disk is damaged or an older copy.")
+	} else {
+		printRecoveredGroups(output, "without a quorum", response.Groups)
+	}
+	fmt.Fprintln(output, recoverWarning)
+}
+
+func printRecoveredGroups(output io.Writer, description string, groups []*pb.RecoveredGroup) {
+	fmt.Fprintf(output, "Groups %s: %d\n", description, len(groups))
+	for _, group := range groups {
 		if group.SurvivorAddress == "" {
 			fmt.Fprintf(output, "  %s has no surviving replica; only recover --from-bucket brings it back\n",
 				group.Name)
@@ -78,6 +101,4 @@ func printRecovery(output io.Writer, response *pb.RecoverResponse) {
 				group.Name, group.LastIndex, group.SurvivorAddress)
 		}
 	}
-	// Voters that have waited for a named node continue without it, although their group is not listed.
-	fmt.Fprintln(output, recoverWarning)
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
-	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -44,15 +43,14 @@ type testCluster struct {
 
 // machine is one address with its disk and, while it runs, its node. It implements transport.Network.
 type machine struct {
-	positionFile *os.File
-	cluster      *testCluster
-	address      string
-	seeds        []string
-	store        objstore.Store
-	disk         *memdisk.Disk
-	process      *simsched.Process
-	node         *node.Node
-	handlers     [transport.ChannelCount]transport.Handler
+	cluster  *testCluster
+	address  string
+	seeds    []string
+	store    objstore.Store
+	disk     *memdisk.Disk
+	process  *simsched.Process
+	node     *node.Node
+	handlers [transport.ChannelCount]transport.Handler
 	// retentionFlag, unless 0, is the --retention of the next start.
 	retentionFlag time.Duration
 	// editMessage, unless nil, changes a copy of each control message that the machine sends.
@@ -122,18 +120,9 @@ func (m *machine) start() {
 	if m.retentionFlag != 0 {
 		settings.Retention, settings.ExplicitFlagNames = m.retentionFlag, []string{"retention"}
 	}
-	if m.positionFile == nil {
-		file, err := os.CreateTemp(c.TempDir(), "position")
-		if err != nil {
-			c.Fatal(err)
-		}
-		m.positionFile = file
-		c.Cleanup(func() { file.Close() })
-	}
 	started, err := node.Start(node.Config{
 		Runtime: process, FS: m.disk.Mount(), Store: m.store, Network: m, Logger: logger, Address: m.address,
 		Seeds: m.seeds, Settings: settings,
-		OpenPositionFile: func(uint64) replication.PositionFile { return m.positionFile },
 		RefusesConnection: func(_ context.Context, address string) bool {
 			target := c.findMachine(address)
 			return target != nil && target.node == nil

@@ -13,6 +13,7 @@ func TestNodeAtAddressOfDeadMemberIsReadyAndNotDecommissioned(t *testing.T) {
 		moved, dead := c.machines[3], c.machines[4]
 		deadID := findNode(c.getStatus(), dead.address).NodeId
 		dead.kill()
+		c.sleep(4 * time.Second) // The other voters exclude it.
 		moved.kill()
 		moved.address, dead.address = dead.address, "unused:1"
 		moved.start()

@@ -172,6 +172,8 @@ func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replicati
 	host.ObserveMembership(group.ID(), record.Membership)
 }
 
+const storeWaitReason = "all replicas have restarted, so the partition needs an answer from the object store"
+
 // readReplicas runs on the event loop.
 func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
 	reports := append(r.partitions.GetReports(), partition.Report{FirstHash: GroupID, LastHash: GroupID})
@@ -181,12 +183,16 @@ func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
 			continue
 		}
 		status := group.GetStatus()
+		if partitionReport.AwaitsStore && status.WaitReason == "" {
+			status.WaitReason = storeWaitReason
+		}
 		snapshots = append(snapshots, replicaSnapshot{partition: partitionReport, report: &controllerpb.GroupReport{
 			FirstHash: partitionReport.FirstHash, LastHash: partitionReport.LastHash, Depth: partitionReport.Depth,
 			Membership: group.Membership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
 			// The controller would make an interim leader the target, and its successor would transfer back to it.
 			IsLeading: group.IsLeading() && !group.IsInterimLeader() || group.IsBlocked(),
 			LastIndex: status.LastIndex, WaitReason: status.WaitReason,
+			AwaitedNodeIds: status.AwaitedNodeIDs, AwaitsStore: status.WaitReason == storeWaitReason,
 			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
 			LastTerm: status.LastTerm, UnappliedMembership: status.UnappliedMembership,
 			AppliedIndex: status.AppliedIndex, LaggingNodeIds: status.LaggingNodeIDs,

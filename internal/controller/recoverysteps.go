@@ -53,6 +53,11 @@ func (a *Agent) handleForceGroups(request *message) {
 		for _, nodeID := range loss.NodeIds {
 			host.MarkNodeRemoved(nodeID)
 		}
+		for _, groupID := range loss.GroupsWithoutStore {
+			if group := host.GetGroup(groupID); group != nil {
+				group.RejoinCheck().MarkLogVerified()
+			}
+		}
 		for _, group := range loss.ForcedGroups {
 			forced := replication.ForcedLog{
 				HighestTerm: group.HighestTerm, HighestIndex: group.HighestIndex, LostNodeIDs: loss.NodeIds,

@@ -19,7 +19,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -37,8 +36,6 @@ type Config struct {
 	HasPendingOverwrites func() bool
 	// LoopSignal, if set, is what the event loop waits on instead of a signal of Runtime.
 	LoopSignal sched.Signal
-	// OpenPositionFile is replication.DiskProof.OpenFile.
-	OpenPositionFile func(nodeID uint64) replication.PositionFile
 
 	// Address is the address at which clients and peers reach the node.
 	Address, HTTPAddress, Zone string

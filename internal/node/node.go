@@ -17,6 +17,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/node/rollback"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/disk"
@@ -52,6 +53,7 @@ type Node struct {
 	settings   *clustersettings.Current
 	log        *logstore.Store
 	guard      *ownership.Guard
+	verifier   *rollback.Verifier
 	cache      *cache.Cache
 	diskCache  *commitcache.Cache
 	scheduler  *pacing.Scheduler
@@ -93,7 +95,7 @@ func Start(config Config) (*Node, error) {
 	for _, task := range []func() error{
 		func() error { return n.host.Run(n.ctx, application{n.partitions, n.agent}) },
 		func() error { return n.agent.Run(n.ctx) },
-		func() error { n.host.RunWitness(n.ctx); return nil },
+		func() error { n.verifier.Run(n.ctx); return nil },
 		n.maintainDirectory,
 		n.monitorReadiness,
 		n.monitorImpairments,
@@ -117,12 +119,11 @@ func (n *Node) open() (err error) {
 	c := n.config
 	signal := cmp.Or(c.LoopSignal, c.Runtime.NewSignal())
 	n.settings = clustersettings.NewCurrent(c.Values)
-	diskProof := &replication.DiskProof{OpenFile: c.OpenPositionFile}
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize,
 		CacheSize:     c.MemoryCacheSize / 7 * 3,
 		EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
-		ArchiveDelay: 2 * c.SpillDelay, BeforeBoot: diskProof.StartBoot,
+		ArchiveDelay: 2 * c.SpillDelay,
 	}
 	n.log, err = openLog(logOptions)
 	if errors.Is(err, logstore.ErrCorrupt) {
@@ -139,11 +140,17 @@ func (n *Node) open() (err error) {
 	}
 	n.scheduler = pacing.NewScheduler(c.Runtime)
 	n.formats = clusterformat.NewGate(cmp.Or(c.SupportedFormatVersion, clusterformat.Newest), c.Runtime.Elapsed, c.Logger)
+	n.verifier = rollback.NewVerifier(rollback.Options{
+		Runtime: c.Runtime, Log: n.log, Store: store, Logger: c.Logger,
+		GetNodeID: func() uint64 { return n.host.NodeID() }, GetClusterID: func() uint64 { return n.host.ClusterID() },
+		StopNode: func(err error) { n.host.Post(func() { n.host.Fail(err) }) },
+	})
 	n.host, err = replication.NewHost(replication.Options{
 		Formats:   n.formats,
 		Scheduler: n.scheduler,
-		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger,
-		Registerer: c.Registerer, Signal: signal, DiskProof: diskProof,
+		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Address: c.Address, Logger: c.Logger,
+		Registerer: c.Registerer, Signal: signal, Verifier: n.verifier,
+		Tombstones: rollback.NewTombstones(n.ctx, c.Runtime, n.tasks, store),
 	})
 	if err != nil {
 		return err
@@ -182,7 +189,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	n.partitions = partition.NewManager(n.ctx, partition.Options{
 		Backlog: n.backlog, BacklogTables: backlogTables, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
 		Runtime: c.Runtime, Host: n.host, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger,
-		Registerer: c.Registerer, Tasks: n.tasks, BootClock: c.BootClock,
+		Registerer: c.Registerer, Tasks: n.tasks, BootClock: c.BootClock, Verifier: n.verifier,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
 		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: c.FlushInterval,
 		ConfirmSettings: func(ctx context.Context, values clustersettings.Values) error {
@@ -250,17 +257,18 @@ func (n *Node) supervise() {
 	case err == nil && errors.Is(closeError, syscall.ENOSPC) && !errors.Is(closeError, syscall.EIO):
 		// As after a crash, the unwritten records were never reported as synced.
 		n.config.Logger.Warn("the disk has no space for the last WAL records at shutdown", "error", closeError)
-		n.writeFinalWitness()
+		n.writeFinalPositionRecord()
 	case err == nil:
 		err = closeError
-		n.writeFinalWitness()
+		n.writeFinalPositionRecord()
 	}
 	n.result.Set(struct{}{}, err)
 }
 
-func (n *Node) writeFinalWitness() {
-	if err := n.host.RecordShutdown(drainTimeout); err != nil {
-		n.config.Logger.Warn("cannot write the witness record at shutdown", "error", err)
+func (n *Node) writeFinalPositionRecord() {
+	err := sched.RunWithTimeout(context.Background(), n.config.Runtime, drainTimeout, n.verifier.WriteFinalRecord)
+	if err != nil {
+		n.config.Logger.Warn("cannot write the position record at shutdown", "error", err)
 	}
 }
 
@@ -317,16 +325,18 @@ func (n *Node) queryLoop(query func() error) error {
 	return err
 }
 
-// Drain ends the node's readiness, and hands its leaderships to other replicas as far as drainTimeout allows.
+// Drain ends the node's readiness, hands its leaderships to other replicas, and completes the start or the end of each
+// exclusion, as far as drainTimeout allows.
 func (n *Node) Drain() {
 	n.readiness.isShuttingDown.Store(true)
-	errLeading := errors.New("the node still leads a group")
+	errBusy := errors.New("the node still leads a group, or an exclusion is incomplete")
+	isBusy := func(group *replication.Group) bool { return group.IsElected() || group.GetStatus().IsExclusionChanging }
 	deadline := n.config.Runtime.Elapsed() + drainTimeout
 	n.host.Post(n.host.Drain)
 	for n.config.Runtime.Elapsed() < deadline && sched.Sleep(n.ctx, n.config.Runtime, 20*time.Millisecond) == nil {
 		if n.queryLoop(func() error {
-			if slices.ContainsFunc(n.host.Groups(), (*replication.Group).IsElected) {
-				return errLeading
+			if slices.ContainsFunc(n.host.Groups(), isBusy) {
+				return errBusy
 			}
 			return nil
 		}) == nil {

@@ -48,7 +48,7 @@ func (n *Node) retire(cause error) error {
 			kind = abandonedLog
 		}
 	} else if errors.Is(cause, replication.ErrDivergedLog) ||
-		errors.Is(cause, replication.ErrUnflushedWrites) && n.host.MayBeDeclaredLost() {
+		errors.Is(cause, replication.ErrUnflushedWrites) && n.verifier.MayBeDeclaredLost() {
 		kind, message = divergedLog, "the log differs from the cluster's; keeping it and rejoining as a new node"
 	} else if errors.Is(cause, controller.ErrDecommissioned) {
 		message = "the node was decommissioned before this start; joining as a new node"

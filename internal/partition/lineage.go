@@ -31,8 +31,8 @@ var errUnconfirmedPublication = errors.New("the newest manifest in the bucket is
 //  1. A leader uploads nothing and proposes no edit or split until a check in its term has passed. Each
 //     publication and each deletion follows a check of its own.
 //  2. A replica does not serve while it knows a manifest that its log does not contain. It makes its
-//     first check when it starts, so a later failover does not wait for the store. With evidence of a
-//     rollback, it waits for that check without a timeout.
+//     first check when it starts, so a later failover does not wait for the store. If all voters have
+//     restarted, it waits for that check without a timeout.
 //  3. While the bucket is behind the log, nothing is deleted. The leader publishes again only if that
 //     replaces no older state by one with missing objects. The other partitions wait too; see SetFlushesSuspended.
 //
@@ -85,18 +85,25 @@ func (p *partition) getLineage() bucket.Lineage {
 	return append(bucket.Lineage{p.published}, p.unpublished...)
 }
 
-func (p *partition) requiresFirstCheck() bool {
-	return !p.lineage.hasAnswer && p.manager.host.SuspectsRollback()
+// hasComparedWithBucket reports whether the store has answered both for the partition and for the node's disk.
+func (p *partition) hasComparedWithBucket() bool {
+	return p.lineage.hasAnswer && p.manager.options.Verifier.GetState(p.manager.host.Now()).IsVerified
+}
+
+func (p *partition) hasFirstCheckTimedOut() bool {
+	return p.lineage.lastNumber != 0 && p.manager.host.Now()-p.lineage.firstCheckAt >= firstCheckTimeout
+}
+
+// awaitsStore reports whether only the store or an operator can let the replica serve.
+func (p *partition) awaitsStore() bool {
+	return p.hasFirstCheckTimedOut() && !p.hasComparedWithBucket() && !p.group.RejoinCheck().IsLogVerified()
 }
 
 // mayServe implements invariant 2.
 func (p *partition) mayServe() bool {
 	s := &p.lineage
-	if p.requiresFirstCheck() {
-		return false
-	}
-	hasTimedOut := s.lastNumber != 0 && p.manager.host.Now()-s.firstCheckAt >= firstCheckTimeout
-	return s.unmatched == nil && (hasTimedOut || s.hasAnswer && p.manager.host.HasVerifiedWitness())
+	return s.unmatched == nil && (p.hasFirstCheckTimedOut() && p.group.RejoinCheck().IsLogVerified() ||
+		p.hasComparedWithBucket())
 }
 
 // mayWriteBucket implements the first part of invariant 1.
@@ -294,9 +301,9 @@ func (p *partition) newUnreadyError() *pb.Error {
 			"partition %016x has stopped, because its disks are older than the bucket: %s; see qcommit status",
 			p.group.ID(), p.flusher.lineage.divergence)
 	}
-	if p.requiresFirstCheck() {
+	if p.awaitsStore() {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"partition %016x waits for the object store, because its disks have lost synced writes", p.group.ID())
+			"partition %016x waits for the object store, because all its replicas have restarted", p.group.ID())
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the leader of partition %016x is not ready to serve", p.group.ID())

@@ -37,6 +37,7 @@ type Options struct {
 	Runtime    sched.Runtime
 	BootClock  bootclock.Clock
 	Host       *replication.Host
+	Verifier   replication.DiskVerifier
 	Log        *logstore.Store
 	Store      objstore.Store
 	Trees      *tree.IndexStore
@@ -306,6 +307,8 @@ type Report struct {
 	Divergence, BucketGap string
 	// HasCheckedBucket is true once this leader has compared its log with the bucket.
 	HasCheckedBucket bool
+	// AwaitsStore is true while the replica does not serve because all voters have restarted in a store outage.
+	AwaitsStore bool
 	// PublishedVersion is the last version of the published manifest.
 	PublishedVersion uint64
 	// HasUnpublishedGeneration is true from a recovery until the publication of its first manifest.
@@ -333,7 +336,7 @@ func (m *Manager) GetReports() []Report {
 			IsLoadIndivisible: p.flusher == nil || !p.flusher.uploader.isLoadDivisible,
 			Maintenance:       p.getMaintenanceHealth(),
 		}
-		report.HasUnpublishedGeneration = p.hasUnpublishedGeneration()
+		report.HasUnpublishedGeneration, report.AwaitsStore = p.hasUnpublishedGeneration(), p.awaitsStore()
 		report.HasAncestorObjects, report.OldestAncestor = p.describeAncestors()
 		if p.tree != nil {
 			localTime := format.GetOldestPendingErasure(p.tree.Manifest())

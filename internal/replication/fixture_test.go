@@ -21,13 +21,11 @@ import (
 type fixture struct {
 	replicaState
 	SmallState
-	now               time.Duration
-	peers             map[uint64]*peer
-	isWitnessVerified bool
-	hasDiskProof      bool
-	removedNodeID     uint64
-	calls             []string
-	scheduler         *pacing.Scheduler
+	now           time.Duration
+	peers         map[uint64]*peer
+	removedNodeID uint64
+	calls         []string
+	scheduler     *pacing.Scheduler
 }
 
 // fixtureClock is a sched.Runtime that has only the time of a fixture.
@@ -88,12 +86,9 @@ func (f *fixture) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Me
 }
 
 func (f *fixture) Now() time.Duration                         { return f.now }
-func (f *fixture) isDiskComplete() bool                       { return f.hasDiskProof }
 func (f *fixture) isNodeRemoved(nodeID uint64) bool           { return nodeID == f.removedNodeID }
 func (f *fixture) NodeID() uint64                             { return f.replicaID }
 func (f *fixture) GetAddress(member *rpb.Member) string       { return fmt.Sprint("node-", member.NodeId) }
-func (f *fixture) isFirstBoot() bool                          { return false }
-func (f *fixture) hasCurrentWitness() bool                    { return f.isWitnessVerified }
 func (f *fixture) Wake()                                      {}
 func (f *fixture) getMemberPeer(member *rpb.Member) *peer     { return f.peers[member.NodeId] }
 func (f *fixture) getScheduler() *pacing.Scheduler            { return f.scheduler }
@@ -106,3 +101,15 @@ func (f *fixture) isReady() bool                              { return true }
 func (f *fixture) query(*peer)                                {}
 func (f *fixture) queryMembers()                              {}
 func (f *fixture) failOnError(err error) bool                 { return err == nil }
+func (f *fixture) Post(callback func())                       { callback() }
+
+// fixedVerifier is a DiskVerifier, and a store without tombstones.
+type fixedVerifier struct {
+	DiskVerifier
+	Tombstones
+	state DiskState
+}
+
+func (v fixedVerifier) GetState(time.Duration) DiskState { return v.state }
+
+func (fixedVerifier) ReadTombstone(_ uint64, onResult func(bool, error)) { onResult(false, nil) }

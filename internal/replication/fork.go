@@ -95,8 +95,9 @@ func (g *Group) Fork(childID, index uint64, members []*rpb.Member, startIndex ui
 		}))
 		// An entry that predates this boot may have forked before, on a disk that was then rolled back.
 		if g.rejoinCheck.MayPredateBoot(index) {
-			child.rejoinCheck.start()
+			child.rejoinCheck.start(false)
 		}
+		child.rejoinCheck.isLogUnverified = g.rejoinCheck.isLogUnverified
 		if g.isLeading {
 			child.election.deadline = g.host.now
 		} else {
@@ -116,7 +117,7 @@ func (g *Group) ForkEmpty(childID, index uint64) {
 		return
 	}
 	if g.host.groups[childID] == nil {
-		g.host.createEmptyReplica(childID, g.replicaID, index)
+		g.host.createEmptyReplica(childID, g.replicaID, index, !g.rejoinCheck.MayPredateBoot(index))
 	}
 	g.metadata.LastChildId = childID
 	g.log.SetMetadata(encode(g.metadata))

@@ -45,11 +45,13 @@ type Group struct {
 	isAwake       bool
 	isClosed      bool
 
-	election    election
-	rejoinCheck rejoinCheck
-	coldStarts  coldStarts
-	barriers    barriers
-	logLoader   logLoader
+	election               election
+	rejoinCheck            RejoinCheck
+	excluder               excluder
+	suspension             suspensionAnswers
+	unverifiedQuorumStarts unverifiedQuorumStarts
+	barriers               barriers
+	logLoader              logLoader
 	// followers, reconfigurer and blockage have a leader's state for one term.
 	followers    followerTracker
 	reconfigurer reconfigurer
@@ -75,10 +77,10 @@ func (h *Host) CreateGroup(id uint64, members []*rpb.Member, state []byte) error
 	return h.err
 }
 
-func (h *Host) createEmptyReplica(id, replicaID, membershipIndex uint64) *Group {
+func (h *Host) createEmptyReplica(id, replicaID, membershipIndex uint64, isNew bool) *Group {
 	metadata := &rpb.ReplicaMetadata{ReplicaId: replicaID, CreationIndex: membershipIndex}
 	group := h.loadGroup(h.options.Log.CreateGroup(id, logstore.GroupState{Metadata: encode(metadata)}))
-	group.rejoinCheck.start()
+	group.rejoinCheck.start(isNew || h.isFirstBoot)
 	group.logger.Info("created an empty replica")
 	return group
 }
@@ -97,7 +99,12 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 	g.barriers = barriers{replicaState: &g.replicaState, host: h, group: g}
 	g.machine = h.application.NewStateMachine(g)
 	g.election = election{replicaState: &g.replicaState, host: h, group: g}
-	g.rejoinCheck = rejoinCheck{replicaState: &g.replicaState, host: h, getLogEnd: g.getLogEnd}
+	g.rejoinCheck = RejoinCheck{replicaState: &g.replicaState, host: h, options: &h.options, group: g}
+	g.excluder = excluder{
+		replicaState: &g.replicaState, host: h, options: &h.options, group: g, logger: g.logger, log: log,
+		metadata: g.metadata, check: &g.rejoinCheck,
+	}
+	g.excluder.resumeExclusion()
 	g.logLoader = logLoader{replicaState: &g.replicaState, group: g, buffer: g.machine}
 	g.resetLeaderState()
 	snapshot, err := log.Snapshot()
@@ -147,7 +154,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 	g.setMembership(checkpoint.Membership)
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
 	g.appliedIndex = g.checkpointIndex
-	g.coldStarts = coldStarts{firstEntries: checkpoint.ColdStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
+	g.unverifiedQuorumStarts = unverifiedQuorumStarts{firstEntries: checkpoint.UnverifiedQuorumStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
 	g.forks = forks{entries: checkpoint.Forks}
 	g.failOnError(g.machine.Restore(g.checkpointIndex, checkpoint.State))
 }
@@ -172,6 +179,9 @@ func (g *Group) remove() {
 
 // ID returns the group's ID.
 func (g *Group) ID() uint64 { return g.id }
+
+// RejoinCheck returns the check that follows the start of the replica.
+func (g *Group) RejoinCheck() *RejoinCheck { return &g.rejoinCheck }
 
 // Log returns the group's log, for reading entries.
 func (g *Group) Log() *logstore.Group { return g.log }
@@ -202,9 +212,9 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 	if g.failOnError(err) {
 		g.checkpointIndex, g.checkpointState = index, state
 		g.log.Checkpoint(encodeCheckpoint(index, term, &rpb.Checkpoint{
-			Membership: g.membership, State: state, ColdStarts: g.coldStarts.firstEntries, Forks: g.forks.entries,
+			Membership: g.membership, State: state, UnverifiedQuorumStarts: g.unverifiedQuorumStarts.firstEntries, Forks: g.forks.entries,
 		}))
-		g.host.witness.noteCheckpoint()
+		g.host.options.Verifier.NoteCheckpoint(g.host.now)
 	}
 }
 
@@ -222,6 +232,7 @@ func (g *Group) tick() {
 	}
 	g.commitKnownMembership()
 	g.tickRejoinCheck()
+	g.excluder.tick()
 	g.recordCommitIndex()
 	g.barriers.tick(g.host.now)
 	if g.state == raft.StateLeader {
@@ -250,6 +261,10 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 	}
 	if !p.isChecked {
 		g.query(p)
+		return
+	}
+	if g.excluder.dropsMessages(wire.From) {
+		g.excluder.noteContact(p, true)
 		return
 	}
 	if !g.checkCommittedEntries(message) {
@@ -306,7 +321,7 @@ func (g *Group) skipReplay() {
 		return
 	}
 	for _, entry := range g.log.ListTermStarts(index) {
-		g.coldStarts.recordAppliedEntry(entry)
+		g.unverifiedQuorumStarts.recordAppliedEntry(entry)
 	}
 	g.logger.Info("skipped the replay of the backlog", "entry_count", index-g.appliedIndex)
 	g.appliedIndex = index

@@ -10,7 +10,6 @@ package replication
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -23,7 +22,6 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -31,15 +29,12 @@ import (
 )
 
 const (
-	// formatVersion is the version of Identity, Checkpoint and Witness.
+	// formatVersion is the version of Identity and Checkpoint.
 	formatVersion = 1
 	identityKey   = "identity"
 	// stallTimeout is the age of an unsynced write at which the node transfers its leaderships.
 	stallTimeout = 400 * time.Millisecond
 )
-
-// ErrOldDisk is returned by Host.Run when the disk lacks writes that this node once reported as synced.
-var ErrOldDisk = errors.New("the data directory is older than a position that this node reported")
 
 // Application connects the host to the state machines. Its methods run on the event loop.
 type Application interface {
@@ -53,30 +48,20 @@ type Application interface {
 	FinishIteration()
 }
 
-// GuardedStore is a store that stops the node once a restore has replaced its cluster.
-type GuardedStore interface {
-	objstore.Store
-	// VerifyOwner returns nil if a new read shows that the store belongs to the node's cluster.
-	VerifyOwner(ctx context.Context) error
-	// HasFenceNotice reports whether a successor has announced itself, and the store has not refuted that.
-	HasFenceNotice() bool
-}
-
 // Options configure a Host.
 type Options struct {
 	Runtime    sched.Runtime
 	Log        *logstore.Store
 	Network    transport.Network
 	Scheduler  *pacing.Scheduler
-	Store      GuardedStore
 	Formats    *clusterformat.Gate
+	Verifier   DiskVerifier
+	Tombstones Tombstones
 	Address    string
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// Signal wakes the event loop. The log's OnSynced callback must notify it.
 	Signal sched.Signal
-	// DiskProof has had its StartBoot called by Log.
-	DiskProof *DiskProof
 }
 
 // syncWaiter is a callback that runs once the log has synced sequence.
@@ -93,8 +78,8 @@ type Host struct {
 	nodeID      uint64
 	clusterID   atomic.Uint64
 	isIdle      atomic.Bool
-	witness     *witness
-	diskProof   *DiskProof
+	// isFirstBoot is true if the node has created its identity in this boot.
+	isFirstBoot bool
 
 	inboxMutex sync.Mutex // guards inbox
 	inbox      []func()
@@ -117,27 +102,25 @@ type Host struct {
 	syncWaiters    []syncWaiter
 	busyTime       time.Duration
 	// submittedCount is the length of the prefix of syncWaiters that has a sequence.
-	submittedCount int
-	isDraining     bool
-	isStalled      bool
-	impairments    Impairments
-	isDegraded     bool
-	hasColdStart   bool
-	err            error
+	submittedCount           int
+	isDraining               bool
+	isStalled                bool
+	impairments              Impairments
+	isDegraded               bool
+	hasUnverifiedQuorumStart bool
+	err                      error
 }
 
 // NewHost loads the node's identity from the log, or creates one.
 func NewHost(options Options) (*Host, error) {
 	h := &Host{
-		options: options, metrics: newMetrics(options.Registerer), diskProof: options.DiskProof,
+		options: options, metrics: newMetrics(options.Registerer),
 		groups: map[uint64]*Group{}, peers: map[uint64]*peer{}, removedNodeIDs: map[uint64]bool{},
 	}
-	h.witness = newWitness(h)
 	data := options.Log.GetMetadata(identityKey)
 	if data == nil {
 		h.nodeID = h.generateID()
-		h.diskProof.openFile(h.nodeID)
-		h.diskProof.isComplete.Store(true)
+		h.isFirstBoot = true
 		h.SetClusterID(0)
 		return h, nil
 	}
@@ -168,7 +151,7 @@ func (h *Host) SetClusterID(clusterID uint64) {
 	h.clusterID.Store(clusterID)
 	h.options.Log.SetMetadata(identityKey,
 		encode(&rpb.Identity{FormatVersion: formatVersion, NodeId: h.nodeID, ClusterId: clusterID}))
-	h.witness.signal.Notify()
+	h.options.Verifier.RequestWrite()
 }
 
 // Post runs callback on the event loop, unless the loop stops first. Any task may call it.
@@ -228,7 +211,7 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 	h.now = h.options.Runtime.Elapsed()
 	h.nextTick, h.nextPeerCheck, h.lastActivity = h.now, h.now, h.now
 	for _, log := range h.options.Log.Groups() {
-		h.loadGroup(log).rejoinCheck.start()
+		h.loadGroup(log).rejoinCheck.start(false)
 	}
 	h.options.Log.StartReadAhead()
 	h.options.Network.SetHandler(transport.Replication, frameHandler{h})
@@ -325,10 +308,6 @@ func (h *Host) submitLog() {
 
 func (h *Host) releaseSyncWaiters() {
 	synced := h.options.Log.SyncedSequence()
-	if err := h.diskProof.recordPosition(h.options.Log.BootID(), synced, 0); err != nil {
-		h.Fail(err)
-		return
-	}
 	count := 0
 	for ; count < h.submittedCount && h.syncWaiters[count].sequence <= synced; count++ {
 		h.syncWaiters[count].callback()
@@ -358,9 +337,11 @@ func (h *Host) tick() {
 	h.metrics.leaders.Set(float64(leaderCount))
 	h.metrics.leaderless.Set(float64(leaderlessCount))
 	h.tickPeers()
-	h.tickDiskProof()
+	if !slices.ContainsFunc(h.sortedGroups, func(g *Group) bool { return g.rejoinCheck.NeedsReports() }) {
+		h.options.Verifier.NoteCaughtUp()
+	}
 	if h.isDegraded || leaderlessCount > 0 {
-		h.witness.signal.Notify()
+		h.options.Verifier.RequestWrite()
 	}
 }
 

@@ -86,7 +86,7 @@ func (g *Group) tryRemove(index uint64) bool {
 	if _, commitIndex := g.log.GetLastCommitted(); g.appliedIndex < min(commitIndex, index) {
 		return false
 	}
-	if g.host.witness.awaitsRecord() {
+	if !g.host.options.Verifier.GetState(g.host.now).isCurrent() {
 		return false // After ErrRevoked the node keeps its log.
 	}
 	g.remove()
@@ -108,6 +108,7 @@ func (g *Group) applyMembership(entry *raftpb.Entry) {
 	}
 	g.node.ApplyConfChange(change)
 	g.setMembership(membership)
+	g.excluder.endIfObsolete()
 	// raft refuses a snapshot that does not name its recipient.
 	g.Checkpoint(g.checkpointIndex, g.checkpointState)
 	g.BroadcastCommitIndex()

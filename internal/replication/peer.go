@@ -18,8 +18,8 @@ const (
 	// peerExpiry is the time without a frame in either direction after which a peer is forgotten.
 	// Members of a common group are sent one every peerHeartbeatInterval.
 	peerExpiry = time.Minute
-	// witnessedBootCount bounds the positions remembered per peer.
-	witnessedBootCount = 4
+	// observedBootCount bounds the positions remembered per peer.
+	observedBootCount = 4
 	// frameEntryLimit is the size of entries and snapshots at which a frame is sent before the iteration ends.
 	frameEntryLimit = 1 << 20
 )
@@ -36,12 +36,6 @@ type peer struct {
 
 	bootID    uint64
 	positions []*rpb.Position
-	// currentBoot is nil until the first frame with a token.
-	currentBoot *rpb.PeerBoot
-	// unsyncedBootCount is the number of records that replace a shutdown record and are not synced.
-	unsyncedBootCount int
-	// bootSyncDeadline is when reports stop waiting for these records.
-	bootSyncDeadline time.Duration
 	// token is issued to the peer's current boot, and echoedToken was issued by the peer.
 	token, echoedToken uint64
 
@@ -55,7 +49,7 @@ type peer struct {
 	isIndexFull         bool
 	// wallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
 	wallTime int64
-	// isChecked is true once the positions that the peer witnessed were compared with the local disk.
+	// isChecked is true once the positions that the peer has observed were compared with the local disk.
 	isChecked  bool
 	keepalives keepalives
 	roundTrips roundTrips
@@ -113,7 +107,6 @@ func (h *Host) GetAddress(member *rpb.Member) string {
 // MarkNodeRemoved ignores all further frames from a node that has left the cluster.
 func (h *Host) MarkNodeRemoved(nodeID uint64) {
 	h.removedNodeIDs[nodeID] = true
-	h.deletePeerBoot(nodeID)
 }
 
 func (h *Host) isNodeRemoved(nodeID uint64) bool { return h.removedNodeIDs[nodeID] }
@@ -160,7 +153,7 @@ func (h *Host) sendFrame(p *peer) {
 	frame.BufferFill = float32(h.application.GetBufferFill())
 	frame.IsIndexFull = h.application.IsIndexFull()
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
-	frame.Impairments, frame.HasReport = uint32(h.impairments), p.isChecked
+	frame.Impairments = uint32(h.impairments)
 	h.announceKeepalives(p, frame)
 	p.roundTrips.fillFrame(h.now, frame)
 	h.options.Network.Send(transport.Replication, p.address, frame)
@@ -221,9 +214,6 @@ func (h *Host) removePeerIfExpired(p *peer) bool {
 	if p.frame != nil || h.now-max(p.lastSend, p.liveUntil) < peerExpiry {
 		return false
 	}
-	if p.currentBoot != nil {
-		h.deletePeerBoot(p.nodeID)
-	}
 	delete(h.peers, p.nodeID)
 	for _, group := range h.sortedGroups {
 		group.election.contacts = slices.DeleteFunc(group.election.contacts, func(entry contact) bool {
@@ -274,10 +264,6 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 	p := h.getPeer(frame.FromNodeId, frame.FromAddress)
 	p.recordPosition(frame.Position, frame.EchoedToken == p.token)
-	if frame.IsShutdown {
-		h.handleShutdownFrame(p, frame)
-		return
-	}
 	if p.bootID != frame.Position.BootId {
 		if p.isLive(h.now) {
 			return // The sender is an earlier boot, or runs on a copy of the peer's disk.
@@ -296,7 +282,6 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	if frame.EchoedToken != p.token {
 		return
 	}
-	h.recordPeerBoot(p, frame)
 	if !p.isLive(h.now) {
 		p.contactStart = h.now
 	}
@@ -308,7 +293,12 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	p.isIndexFull, p.health.impairments = frame.IsIndexFull, Impairments(frame.Impairments)
 	p.refusesLeadership, p.wallTime = frame.RefusesLeadership, frame.WallTime
 	if frame.IsDegraded {
-		h.witness.signal.Notify()
+		h.options.Verifier.RequestWrite()
+	}
+	for _, message := range frame.ExclusionMessages {
+		if group := h.groups[message.GroupId]; group != nil {
+			group.excluder.handleMessage(p, message)
+		}
 	}
 	for _, report := range frame.Reports {
 		h.handleReport(p, report.CloneVT())
@@ -320,6 +310,9 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 	for _, query := range frame.Queries {
 		h.sendReport(p, query.GroupId, query.Round)
+		if group := h.groups[query.GroupId]; group != nil {
+			group.excluder.noteContact(p, query.HasPassedCheck)
+		}
 	}
 }
 
@@ -337,7 +330,7 @@ func (p *peer) recordPosition(position *rpb.Position, hasToken bool) {
 		return
 	}
 	p.positions = append(p.positions, position)
-	p.positions = slices.Delete(p.positions, 0, max(0, len(p.positions)-witnessedBootCount))
+	p.positions = slices.Delete(p.positions, 0, max(0, len(p.positions)-observedBootCount))
 }
 
 // handleRaftMessage finds the recipient of message. It creates a missing learner, but never a
@@ -349,7 +342,7 @@ func (h *Host) handleRaftMessage(p *peer, message *rpb.RaftMessage) {
 		group = nil
 	}
 	if group == nil && message.LearnerMembershipIndex != 0 {
-		group = h.createEmptyReplica(message.GroupId, message.To, message.LearnerMembershipIndex)
+		group = h.createEmptyReplica(message.GroupId, message.To, message.LearnerMembershipIndex, false)
 	}
 	if group == nil || group.replicaID != message.To {
 		h.sendReport(p, message.GroupId, 0)

@@ -18,7 +18,7 @@ func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {
 	}
 	group := &Group{host: h, replicaState: replicaState{
 		membership: &rpb.Membership{Members: []*rpb.Member{{NodeId: member.nodeID}}},
-	}, rejoinCheck: rejoinCheck{contact: former}}
+	}, rejoinCheck: RejoinCheck{contact: former}}
 	group.election.contacts.record(7, former)
 	h.sortedGroups = []*Group{group}
 	h.tickPeers()

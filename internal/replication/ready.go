@@ -19,6 +19,7 @@ func (g *Group) process() {
 		g.machine.Process()
 		g.barriers.requestReadIndex(g.proposedIndex)
 		if !g.node.HasReady() && !g.logLoader.canApplyEntries() {
+			g.excluder.startIfRequested()
 			break
 		}
 		if round == maxReadyRounds {
@@ -118,7 +119,7 @@ func (g *Group) sendLoaded(message *raftpb.Message) {
 	} else {
 		p = g.election.contacts.find(wire.To)
 	}
-	if p == nil {
+	if p == nil || g.excluder.dropsMessages(wire.To) {
 		return
 	}
 	isResponse := message.GetType() == raftpb.MsgHeartbeatResp
@@ -182,7 +183,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 			continue // An earlier call applied it, or a snapshot has overtaken the message.
 		}
 		g.appliedIndex = entry.GetIndex()
-		g.coldStarts.recordAppliedEntry(entry)
+		g.unverifiedQuorumStarts.recordAppliedEntry(entry)
 		if entry.GetType() != raftpb.EntryNormal {
 			g.applyMembership(entry)
 		} else if len(entry.GetData()) > 0 {
@@ -197,7 +198,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 			return true
 		}
 	}
-	g.coldStarts.commitRecordTime = g.host.now + commitRecordDelay
+	g.unverifiedQuorumStarts.commitRecordTime = g.host.now + commitRecordDelay
 	g.log.SetApplied(g.appliedIndex, g.state == raft.StateLeader)
 	for _, response := range message.GetResponses() {
 		g.failOnError(g.node.Step(response))

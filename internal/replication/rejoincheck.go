@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,12 +20,18 @@ func (e logEnd) toRejoinLogEnd() rejoin.LogEnd[uint64] {
 	return rejoin.LogEnd[uint64]{Term: e.term, Index: e.index}
 }
 
-// rejoinCheck supplies package rejoin with reports and timeouts.
-type rejoinCheck struct {
+// RejoinCheck supplies package rejoin with reports and timeouts.
+type RejoinCheck struct {
 	rejoin.Check[uint64]
 	*replicaState
-	host      nodeView
-	getLogEnd func() logEnd
+	host    nodeView
+	options *Options
+	group   interface{ getLogEnd() logEnd }
+
+	// isNewReplica is true if no earlier boot of the node can have had this replica.
+	isNewReplica    bool
+	isLogUnverified bool
+	evidence        []*reporterEvidence
 
 	closedAt  time.Duration
 	startWait startWait
@@ -33,8 +40,6 @@ type rejoinCheck struct {
 	replicaIDs map[uint64]uint64
 	// round increases whenever the reports become outdated.
 	round uint64
-	// hasIntactVoter is true once a voter has reported a complete disk, and no suspicion of a rollback.
-	hasIntactVoter bool
 	// contact is the last node that sent a Raft message. It knows the membership if this replica does not.
 	contact *peer
 }
@@ -45,17 +50,17 @@ type voterReport struct {
 }
 
 // start is called at most once, directly after the replica is loaded.
-func (c *rejoinCheck) start() {
+func (c *RejoinCheck) start(isNewReplica bool) {
+	c.isNewReplica, c.isLogUnverified = isNewReplica, true
 	c.closedAt, c.round = c.host.Now(), 1
 	c.reports, c.replicaIDs = map[uint64]voterReport{}, map[uint64]uint64{}
 	c.Start()
 }
 
-func (c *rejoinCheck) buildView() rejoin.View[uint64] {
-	view := rejoin.View[uint64]{IsLearner: true, IsFirstBoot: c.host.isFirstBoot()}
-	view.Own.Term, view.Own.LogEnd = c.term, c.getLogEnd().toRejoinLogEnd()
-	view.Own.HasCheckedBucket = c.host.hasCurrentWitness()
-	view.IsDiskComplete = c.host.isDiskComplete()
+func (c *RejoinCheck) buildView() rejoin.View[uint64] {
+	view := rejoin.View[uint64]{IsLearner: true, IsNewReplica: c.isNewReplica}
+	view.Own.Term, view.Own.LogEnd = c.term, c.group.getLogEnd().toRejoinLogEnd()
+	view.Own.HasCheckedBucket = c.options.Verifier.GetState(c.host.Now()).IsVerified
 	// A slow store must have time to reveal a revoked or old disk.
 	awaitsStore := !view.Own.HasCheckedBucket &&
 		c.host.Now()-c.closedAt < timeouts.RejoinSilence+timeouts.UnverifiedStart
@@ -66,33 +71,51 @@ func (c *rejoinCheck) buildView() rejoin.View[uint64] {
 			report := c.reports[member.ReplicaId]
 			isAwaited := awaitsStore || !report.HasReported && c.host.Now() < c.startWait.deadline
 			report.IsSilent = !isAwaited && c.host.Now()-max(c.closedAt, report.receivedAt) >= timeouts.RejoinSilence
-			report.IsLost = c.isLost(member)
+			report.IsLost, report.IsCovered = c.isLost(member), c.isCovered(member, false)
 			view.OtherVoters = append(view.OtherVoters, report.Voter)
 		}
 	}
 	return view
 }
 
+// IsLogVerified is false while every voter may have started from an old disk. Their reports would agree, and only the
+// bucket could reveal the newer state. It becomes true once the state machine is ready, which then takes a comparison
+// with the bucket, or once another voter reports a verified log.
+func (c *RejoinCheck) IsLogVerified() bool { return !c.isLogUnverified }
+
+// MarkLogVerified makes IsLogVerified true until the next start of the node.
+func (c *RejoinCheck) MarkLogVerified() { c.isLogUnverified = false }
+
+func (c *RejoinCheck) inheritVerification(report *rpb.ReplicaReport) {
+	member := findMember(c.knownMembership, report.ReplicaId)
+	if member != nil && !member.IsLearner && (report.IsLogVerified || report.IsReady) {
+		c.MarkLogVerified()
+	}
+}
+
 // isLost reports whether the cluster has removed the node of member, or that node has no such replica.
-func (c *rejoinCheck) isLost(member *rpb.Member) bool {
+func (c *RejoinCheck) isLost(member *rpb.Member) bool {
 	replicaID, hasAnswered := c.replicaIDs[member.NodeId]
 	return c.host.isNodeRemoved(member.NodeId) || hasAnswered && replicaID != member.ReplicaId
 }
 
 // addReport reports whether a new round has started.
-func (c *rejoinCheck) addReport(report *rpb.ReplicaReport) bool {
-	if report.Round != nil && *report.Round != c.round {
+func (c *RejoinCheck) addReport(report *rpb.ReplicaReport) bool {
+	if report.GetRound() != c.round {
 		return false
 	}
 	c.updateStartWait(report)
 	voter := c.reports[report.ReplicaId].Voter
+	if c.addEvidence(report) {
+		voter = rejoin.Voter[uint64]{}
+	}
 	outdatesOthers := voter.AddReport(rejoin.Report[uint64]{
 		Term:             report.Term,
 		LogEnd:           rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
 		HasCheckedBucket: report.HasCheckedBucket,
 	})
 	c.reports[report.ReplicaId] = voterReport{voter, c.host.Now()}
-	if !outdatesOthers || c.host.isDiskComplete() {
+	if !outdatesOthers || c.isNewReplica {
 		return false
 	}
 	c.round++
@@ -103,41 +126,43 @@ func (c *rejoinCheck) addReport(report *rpb.ReplicaReport) bool {
 	return true
 }
 
-// listAwaitedVoters returns the silent voters that may hold what this disk has lost.
-func (c *rejoinCheck) listAwaitedVoters() (addresses, nodeIDs []string) {
+// listAwaitedNodeIDs returns the silent voters that may hold what this disk has lost. It omits a voter that the
+// evidence will cover if the store has no tombstone.
+func (c *RejoinCheck) listAwaitedNodeIDs() (nodeIDs []uint64) {
 	if !c.NeedsReports() || c.leaderID != raft.None {
-		return nil, nil
+		return nil
 	}
 	view, index := c.buildView(), 0
 	for _, member := range c.knownMembership.Members {
 		if member.IsLearner || member.ReplicaId == c.replicaID {
 			continue
 		}
-		if voter := view.OtherVoters[index]; voter.IsSilent && view.MayNeedLog(voter) {
-			addresses = append(addresses, c.host.GetAddress(member))
-			nodeIDs = append(nodeIDs, fmt.Sprintf("%016x", member.NodeId))
+		if voter := view.OtherVoters[index]; voter.IsSilent && view.MayNeedLog(voter) && !c.isCovered(member, true) {
+			nodeIDs = append(nodeIDs, member.NodeId)
 		}
 		index++
 	}
-	return addresses, nodeIDs
+	return nodeIDs
 }
 
 // describeWait explains why the replica does not take part in its group, or returns "".
-func (c *rejoinCheck) describeWait() string {
-	if addresses, arguments := c.listAwaitedVoters(); len(addresses) > 0 {
-		return fmt.Sprintf("needs the log of %s; if that is lost, run qcommit recover %s",
-			strings.Join(addresses, " and "), strings.Join(arguments, " "))
+func (c *RejoinCheck) describeWait() string {
+	var awaited, silent []string
+	for _, nodeID := range c.listAwaitedNodeIDs() {
+		awaited = append(awaited, c.host.GetAddress(findMemberByNode(c.knownMembership, nodeID)))
+	}
+	if len(awaited) > 0 {
+		return "needs the log of " + strings.Join(awaited, " and ")
 	}
 	if !c.IsPending() {
 		return ""
 	}
-	var silent []string
 	for _, member := range c.knownMembership.Members {
 		if !member.IsLearner && member.ReplicaId != c.replicaID && !c.reports[member.ReplicaId].HasReported {
 			silent = append(silent, c.host.GetAddress(member))
 		}
 	}
-	if !c.host.hasCurrentWitness() {
+	if !c.options.Verifier.GetState(c.host.Now()).IsVerified || slices.ContainsFunc(c.evidence, (*reporterEvidence).needsStore) {
 		return fmt.Sprintf(
 			"after its start the replica needs an answer from %v, or from the object store and a majority", silent)
 	}

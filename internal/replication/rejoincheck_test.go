@@ -11,15 +11,18 @@ import (
 
 func TestRejoinWithoutTheLastVoter(t *testing.T) {
 	for _, test := range []struct {
-		isColdStart  bool
-		timeout      time.Duration
-		expectedTerm uint64
+		isUnverifiedQuorumStart bool
+		timeout                 time.Duration
+		expectedTerm            uint64
 	}{{false, timeouts.RejoinSilence, 7}, {true, timeouts.LateVoter, 7 + termGap}} {
 		f := newFixture(t, 1)
-		f.isWitnessVerified, f.hasDiskProof = true, true
-		c := &rejoinCheck{replicaState: &f.replicaState, host: f, getLogEnd: f.getLogEnd}
-		c.start()
-		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isColdStart}
+		verifier := fixedVerifier{state: DiskState{IsVerified: true}}
+		options := &Options{Verifier: verifier, Tombstones: verifier}
+		c := &RejoinCheck{replicaState: &f.replicaState, host: f, options: options, group: f}
+		c.start(false)
+		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isUnverifiedQuorumStart}
+		report.Round = &c.round
+		report.Exclusion = &rpb.ExclusionRecord{ExcludedReplicaId: 3, PartnerReplicaId: 1, Id: 8, PartnerId: 9}
 		c.addReport(report)
 		f.now += test.timeout - 1
 		c.addReport(report)
@@ -27,10 +30,11 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 			t.Fatalf("%+v: the check does not wait for node-3: %q", test, c.describeWait())
 		}
 		f.now++
+		c.readTombstones()
 		hasPassed := c.TryPass(c.buildView())
-		term, isColdStart := c.chooseStartTerm()
-		if !hasPassed || term != test.expectedTerm || isColdStart != test.isColdStart {
-			t.Errorf("%+v: hasPassed is %t, the term %d and isColdStart %t", test, hasPassed, term, isColdStart)
+		term, isUnverifiedQuorumStart := c.chooseStartTerm()
+		if !hasPassed || term != test.expectedTerm || isUnverifiedQuorumStart != test.isUnverifiedQuorumStart {
+			t.Errorf("%+v: hasPassed is %t, the term %d and isUnverifiedQuorumStart %t", test, hasPassed, term, isUnverifiedQuorumStart)
 		}
 	}
 }

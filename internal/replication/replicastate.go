@@ -37,9 +37,7 @@ type nodeView interface {
 	Now() time.Duration
 	NodeID() uint64
 	GetAddress(member *rpb.Member) string
-	hasCurrentWitness() bool
-	isFirstBoot() bool
-	isDiskComplete() bool
+	Post(callback func())
 	isNodeRemoved(nodeID uint64) bool
 	getMemberPeer(member *rpb.Member) *peer
 	getScheduler() *pacing.Scheduler

@@ -10,9 +10,16 @@ import (
 )
 
 func (g *Group) tickRejoinCheck() {
+	if g.rejoinCheck.isLogUnverified && g.machine.IsReady() {
+		g.rejoinCheck.MarkLogVerified()
+	}
 	if !g.rejoinCheck.NeedsReports() {
+		if g.rejoinCheck.isLogUnverified {
+			g.queryMembers()
+		}
 		return
 	}
+	g.rejoinCheck.readTombstones()
 	g.tryPassRejoinCheck()
 	if g.rejoinCheck.TryEndVoteRestriction(g.rejoinCheck.buildView()) {
 		g.rejoinCheck.reports = nil
@@ -26,8 +33,8 @@ func (g *Group) tryPassRejoinCheck() {
 		return
 	}
 	g.rejoinCheck.contact = nil
-	term, isColdStart := g.rejoinCheck.chooseStartTerm()
-	g.host.hasColdStart = g.host.hasColdStart || isColdStart
+	term, isUnverifiedQuorumStart := g.rejoinCheck.chooseStartTerm()
+	g.host.hasUnverifiedQuorumStart = g.host.hasUnverifiedQuorumStart || isUnverifiedQuorumStart
 	g.failOnError(g.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}))
 	g.election.campaignCount = 0
 	g.election.startTimer(0)
@@ -54,25 +61,26 @@ func (g *Group) queryMembers() {
 func (g *Group) query(p *peer) {
 	g.host.noteActivity()
 	frame := g.host.getFrame(p, true)
-	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: g.id, Round: g.rejoinCheck.round})
+	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{
+		GroupId: g.id, Round: g.rejoinCheck.round, HasPassedCheck: !g.rejoinCheck.IsPending(),
+	})
 }
 
 func (h *Host) sendReport(p *peer, groupID, round uint64) {
-	if !h.tryAcknowledgePeerBoot(p) {
+	g := h.groups[groupID]
+	if g != nil && !g.excluder.mayReportTo(p) {
 		return // The peer repeats its query.
 	}
 	report := &rpb.ReplicaReport{
-		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions),
-		HasCheckedBucket: h.witness.isVerified.Load() && !h.witness.suspensionCheck.isUnverified(h.now),
-		Round:            &round, SuspectsRollback: h.SuspectsRollback(),
-		PreviousBoots: p.currentBoot.GetPreviousBoots(), LastShutdown: p.currentBoot.GetLastShutdown(),
+		GroupId: groupID, Round: &round, ObservedPositions: slices.Clone(p.positions),
+		HasCheckedBucket: h.options.Verifier.GetState(h.now).isCurrent(),
 	}
-	if g := h.groups[groupID]; g != nil {
+	if g != nil {
 		end := g.getLogEnd()
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
-		report.IsDiskComplete = h.isDiskComplete()
+		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
 		report.MayFork = h.mayFork(groupID)
@@ -91,15 +99,12 @@ func (h *Host) checkPosition(position *rpb.Position, source string) bool {
 }
 
 func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
-	for _, position := range report.WitnessedPositions {
+	for _, position := range report.ObservedPositions {
 		if !h.checkPosition(position, p.address) {
 			return
 		}
 	}
 	p.isChecked = true
-	h.witness.suspensionCheck.addReport(h.now, p.nodeID, report)
-	h.checkPreviousBoots(report.PreviousBoots)
-	h.noteShutdown(report.LastShutdown)
 	if report.Membership != nil {
 		h.ObserveMembership(report.GroupId, report.Membership)
 	}
@@ -108,14 +113,15 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 		return
 	}
 	g.reconfigurer.recordFollowerReport(p, report)
-	if !g.rejoinCheck.NeedsReports() {
+	g.suspension.addReport(p.nodeID, report)
+	g.rejoinCheck.inheritVerification(report)
+	if !g.rejoinCheck.NeedsReports() || !g.excluder.acceptReport(p, report) {
 		return
 	}
 	g.rejoinCheck.replicaIDs[p.nodeID] = report.ReplicaId
 	if report.ReplicaId == 0 {
 		return
 	}
-	g.noteRollbackEvidence(report)
 	if g.rejoinCheck.addReport(report) {
 		g.queryMembers()
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
@@ -16,6 +17,10 @@ type GroupStatus struct {
 	UnappliedMembership *rpb.Membership
 	// WaitReason explains why the replica does not take part in its group. It is empty if it does.
 	WaitReason string
+	// AwaitedNodeIDs lists the silent voters without which the replica continues only if they are declared lost.
+	AwaitedNodeIDs []uint64
+	// IsExclusionChanging is true while the start or the end of an exclusion is incomplete.
+	IsExclusionChanging bool
 	// IsLoading is the result of StateLoader.IsLoading.
 	IsLoading bool
 	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
@@ -32,7 +37,8 @@ type GroupStatus struct {
 func (g *Group) GetStatus() GroupStatus {
 	status := GroupStatus{
 		Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index,
-		WaitReason: g.rejoinCheck.describeWait(),
+		WaitReason:     cmp.Or(g.rejoinCheck.describeWait(), g.excluder.describeWait()),
+		AwaitedNodeIDs: g.rejoinCheck.listAwaitedNodeIDs(), IsExclusionChanging: g.excluder.isChanging(),
 	}
 	status.IsLoading, status.LastTerm = g.isLoading(), g.getLogEnd().term
 	if g.knownMembership.Index > g.membership.Index {

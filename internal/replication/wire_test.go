@@ -35,21 +35,6 @@ func TestAppendSurvivesTheWire(t *testing.T) {
 	})
 }
 
-func TestEveryBitFlipInAWitnessRecordIsDetected(t *testing.T) {
-	expected := &rpb.Position{BootId: 77, Sequence: 12345}
-	data := encodeWitness(expected)
-	if actual, err := decodeWitness(data); err != nil || !proto.Equal(actual, expected) {
-		t.Fatalf("decoded %v with error %v, expected %v", actual, err, expected)
-	}
-	for bit := range 8 * len(data) {
-		data[bit/8] ^= 1 << (bit % 8)
-		if _, err := decodeWitness(data); err == nil {
-			t.Errorf("flipping bit %d gave no error", bit)
-		}
-		data[bit/8] ^= 1 << (bit % 8)
-	}
-}
-
 func FuzzDecoders(f *testing.F) {
 	snapshot := buildSnapshot(1, 1, &rpb.Membership{Members: []*rpb.Member{{ReplicaId: 1}}}, []byte("state"))
 	f.Add(encode(&rpb.Frame{
@@ -58,9 +43,7 @@ func FuzzDecoders(f *testing.F) {
 		},
 	}))
 	f.Add(snapshot.Data)
-	f.Add(encodeWitness(&rpb.Position{BootId: 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = decodeWitness(data)
 		if checkpoint, err := decodeCheckpoint(data); err == nil && checkpoint.Membership == nil {
 			t.Fatal("accepted a checkpoint without a membership")
 		}

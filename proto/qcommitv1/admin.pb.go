@@ -1577,8 +1577,11 @@ type RecoverRequest struct {
 	FromBucket bool `protobuf:"varint,3,opt,name=from_bucket,json=fromBucket,proto3" json:"from_bucket,omitempty"`
 	// With from_bucket: proceed although data objects are missing.
 	AllowMissingData bool `protobuf:"varint,4,opt,name=allow_missing_data,json=allowMissingData,proto3" json:"allow_missing_data,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Let the partitions whose replicas have all restarted serve before the object store has confirmed their disks.
+	// It excludes lost_nodes and from_bucket.
+	WithoutStore  bool `protobuf:"varint,5,opt,name=without_store,json=withoutStore,proto3" json:"without_store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -1639,6 +1642,13 @@ func (x *RecoverRequest) GetAllowMissingData() bool {
 	return false
 }
 
+func (x *RecoverRequest) GetWithoutStore() bool {
+	if x != nil {
+		return x.WithoutStore
+	}
+	return false
+}
+
 type RecoverResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	LostNodeIds []string               `protobuf:"bytes,1,rep,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
@@ -1647,6 +1657,8 @@ type RecoverResponse struct {
 	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// With from_bucket: the value for InitializeRequest.lost_addresses.
 	LostAddresses []string `protobuf:"bytes,4,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
+	// The groups that have a quorum, but wait for a lost node or, with without_store, for the object store.
+	WaitingGroups []*RecoveredGroup `protobuf:"bytes,5,rep,name=waiting_groups,json=waitingGroups,proto3" json:"waiting_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,7 +1721,14 @@ func (x *RecoverResponse) GetLostAddresses() []string {
 	return nil
 }
 
-// RecoveredGroup is a group without a quorum.
+func (x *RecoverResponse) GetWaitingGroups() []*RecoveredGroup {
+	if x != nil {
+		return x.WaitingGroups
+	}
+	return nil
+}
+
+// RecoveredGroup is a group that a recovery resumes.
 type RecoveredGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The partition's first hash, or "controller".
@@ -1930,19 +1949,21 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\"a\n" +
 	"\rSplitResponse\x12&\n" +
 	"\x0fleft_first_hash\x18\x01 \x01(\tR\rleftFirstHash\x12(\n" +
-	"\x10right_first_hash\x18\x02 \x01(\tR\x0erightFirstHash\"\x94\x01\n" +
+	"\x10right_first_hash\x18\x02 \x01(\tR\x0erightFirstHash\"\xb9\x01\n" +
 	"\x0eRecoverRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\tR\tlostNodes\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
 	"fromBucket\x12,\n" +
-	"\x12allow_missing_data\x18\x04 \x01(\bR\x10allowMissingData\"\xae\x01\n" +
+	"\x12allow_missing_data\x18\x04 \x01(\bR\x10allowMissingData\x12#\n" +
+	"\rwithout_store\x18\x05 \x01(\bR\fwithoutStore\"\xf1\x01\n" +
 	"\x0fRecoverResponse\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\tR\vlostNodeIds\x122\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1a.qcommit.v1.RecoveredGroupR\x06groups\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
-	"\x0elost_addresses\x18\x04 \x03(\tR\rlostAddresses\"\x84\x01\n" +
+	"\x0elost_addresses\x18\x04 \x03(\tR\rlostAddresses\x12A\n" +
+	"\x0ewaiting_groups\x18\x05 \x03(\v2\x1a.qcommit.v1.RecoveredGroupR\rwaitingGroups\"\x84\x01\n" +
 	"\x0eRecoveredGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10survivor_address\x18\x02 \x01(\tR\x0fsurvivorAddress\x12\x1d\n" +
@@ -2009,23 +2030,24 @@ var file_qcommit_v1_admin_proto_depIdxs = []int32{
 	11, // 10: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
 	15, // 11: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
 	21, // 12: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	0,  // 13: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	2,  // 14: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	13, // 15: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	16, // 16: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
-	17, // 17: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	19, // 18: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	1,  // 19: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	3,  // 20: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	14, // 21: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	15, // 22: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
-	18, // 23: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	20, // 24: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	21, // 13: qcommit.v1.RecoverResponse.waiting_groups:type_name -> qcommit.v1.RecoveredGroup
+	0,  // 14: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	2,  // 15: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	13, // 16: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	16, // 17: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	17, // 18: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	19, // 19: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	1,  // 20: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	3,  // 21: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	14, // 22: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	15, // 23: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	18, // 24: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	20, // 25: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_admin_proto_init() }

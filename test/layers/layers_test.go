@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"platform", "network", "admission", "gen", "keyspace"},
 	{"api", "raftlog", "objstore"},
 	{"replication", "storage", "security", "client"},
-	{"partition", "server", "transfer", "devtools"},
+	{"partition", "server", "transfer", "devtools", "node/rollback"},
 	{"controller"},
 	{"node"},
 	{"cmd", "test", "benchmarks", "deploy"},
@@ -28,6 +28,9 @@ var layers = [][]string{
 // getLayer returns the directory of a package, and the index of that in layers or -1.
 func getLayer(packagePath string) (directory string, index int) {
 	directory, _, _ = strings.Cut(strings.TrimPrefix(packagePath, "internal/"), "/")
+	if packagePath == "internal/node/rollback" {
+		directory = "node/rollback"
+	}
 	return directory, slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, directory) })
 }
 

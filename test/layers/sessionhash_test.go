@@ -11,7 +11,7 @@ import (
 
 // otherHashUsers are the product's files that apply XXH64 to something other than a session ID.
 var otherHashUsers = []string{
-	"record.go", "witness.go", "cursorfile.go", "sessionsetcheck.go", "batch.go", // checksums
+	"record.go", "positionrecord.go", "cursorfile.go", "sessionsetcheck.go", "batch.go", // checksums
 	"payload.go", "frames.go", "prepare.go", "sessionfields.go", // digests of content
 	"gateway_routes.go", "route_watcher.go", "transfer.go", // addresses and object keys
 	"bootclock.go", "marker.go", "manifesttimes.go", // identifiers

@@ -22,9 +22,9 @@ func (m *model) buildView(n *node, id nodeID, silentNodes nodeSet, buffer *voter
 		otherVoters = append(otherVoters, voter)
 	}
 	return rejoin.View[uint8]{
-		Own:            rejoin.Report[uint8]{Term: n.term, LogEnd: n.log.getEnd(), HasCheckedBucket: true},
-		IsLearner:      !voters.contains(id) && (!hasPendingVoter || !m.has(rulePendingOwnPromotion)),
-		IsDiskComplete: n.hasDiskProof, OtherVoters: otherVoters,
+		Own:          rejoin.Report[uint8]{Term: n.term, LogEnd: n.log.getEnd(), HasCheckedBucket: true},
+		IsLearner:    !voters.contains(id) && (!hasPendingVoter || !m.has(rulePendingOwnPromotion)),
+		IsNewReplica: n.hasDiskProof, OtherVoters: otherVoters,
 	}
 }
 

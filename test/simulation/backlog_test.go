@@ -53,6 +53,7 @@ func TestWorkloadContinuesThroughOutageRestartAndDrain(t *testing.T) {
 		s.store.outageCount++
 		s.runWorkloadFor(10 * time.Second)
 		s.loseAllPower()
+		s.resumeWithoutStore()
 		s.readAllSessions()
 		s.runWorkloadFor(5 * time.Second)
 		if s.eventCounts["backlog table"] == 0 || s.eventCounts["archive file"] == 0 {
@@ -75,6 +76,7 @@ func TestSpilledWritesAreDeduplicatedAndListed(t *testing.T) {
 		s.requireWrite(deletion)
 		s.spillEarlierWrites()
 		s.loseAllPower()
+		s.resumeWithoutStore()
 		s.requireWrite(s.newAppend("missing"))
 		if s.requireWrite(deletion).Delete.Deleted {
 			s.fail("the retry of a delete has removed a later commit")
@@ -150,6 +152,7 @@ func TestDamagedTablesOfAllReplicasAreRebuiltWithoutStore(t *testing.T) {
 			m.damageBacklogTables()
 		}
 		s.loseAllPower()
+		s.resumeWithoutStore()
 		s.readAllSessions()
 		s.commitToAllSessions()
 		s.store.outageCount--

@@ -10,7 +10,6 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
-	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -19,12 +18,10 @@ const oversizedEntrySize = 72_000_000
 
 // editStoppedLog calls edit with the log of a machine that is down.
 func (m *machine) editStoppedLog(edit func(*logstore.Store)) error {
-	proof := &replication.DiskProof{OpenFile: func(uint64) replication.PositionFile { return &m.positionFile }}
 	process := m.sim.scheduler.NewProcess("log editor")
 	defer process.Kill()
 	store, err := logstore.Open(logstore.Options{
-		BeforeBoot: proof.StartBoot,
-		FS:         m.disk.Mount(), Runtime: process, SegmentSize: m.sim.settings.SegmentSize,
+		FS: m.disk.Mount(), Runtime: process, SegmentSize: m.sim.settings.SegmentSize,
 	})
 	if err != nil {
 		return err
@@ -50,7 +47,9 @@ func (m *machine) appendToStoppedLog(contents ...[]byte) error {
 func TestPartitionRecoversFromAnEntryThatNoPeerCanReceive(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.commitToAllSessions()
-		releaseA, releaseB, releaseC := s.a.holdDown(false), s.b.holdDown(false), s.c.holdDown(false)
+		releaseC := s.c.holdDown(false)
+		s.sleep(exclusionDelay)
+		releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(false)
 		sealEntry := []byte{1, 2}
 		if err := s.a.appendToStoppedLog(make([]byte, oversizedEntrySize), sealEntry); err != nil {
 			s.fail("append the entries: %w", err)

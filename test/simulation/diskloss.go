@@ -2,19 +2,18 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/rollback"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
-// The faults in this file destroy synced data. They stay within the documented fault model: one disk
-// at a time, and a rollback to a shutdown that the witness record may still name meets no silent voter.
+// The faults in this file destroy synced data. They stay within the documented fault model: one disk at a time.
 
 // canLoseDisk reports whether every group keeps a majority of existing voters without target.
 func (sim *simulatedCluster) canLoseDisk(target *machine) bool {
@@ -73,15 +72,7 @@ func (sim *simulatedCluster) destroyMachine(target *machine) {
 	}
 }
 
-func (m *machine) getWitnessKey() string { return fmt.Sprintf("witness/%016x", m.node.Host().NodeID()) }
-
-// requireAllVoters hides the witness record of target, so that it cannot proceed with a majority.
-func (sim *simulatedCluster) requireAllVoters(target *machine) {
-	hiddenKey := target.getWitnessKey()
-	sim.store.intercept = func(call storeCall) storeOutcome {
-		return storeOutcome{isFailure: call.key == hiddenKey && call.method == "get"}
-	}
-}
+func (m *machine) getWitnessKey() string { return rollback.GetPositionRecordKey(m.lastNodeID) }
 
 func (sim *simulatedCluster) flipLogBit(target *machine) {
 	sim.loseDisk(target, "WAL damaged", func() {
@@ -114,15 +105,11 @@ func (sim *simulatedCluster) rollBackDisk(target *machine) {
 		return // The backup belongs to an earlier node at this address.
 	}
 	position, eventName := sim.readWitness(target), "unwitnessed rollback"
-	_, shutdownError := sim.store.content.Get(context.Background(), target.getWitnessKey()+".shutdown", 0, 1)
 	isWitnessed := position != nil && !backupLog.ContainsPosition(position.BootId, position.Sequence)
 	if isWitnessed {
 		eventName = "witnessed rollback"
 	}
 	sim.loseDisk(target, eventName, func() {
-		if position == nil || !isWitnessed && shutdownError == nil {
-			sim.requireAllVoters(target)
-		}
 		target.mayRetire = true
 		target.replaceDisk(backup)
 		// The backup holds these writes, so the sync of its recovery covers them.
@@ -138,12 +125,11 @@ func cloneWithoutLatency(original *memdisk.Disk) *memdisk.Disk {
 
 // readWitness returns nil if the bucket has no record of target, or if a late PUT may still replace it.
 func (sim *simulatedCluster) readWitness(target *machine) *rpb.Position {
-	const checksumSize = 8
-	var record rpb.Witness
 	key := target.getWitnessKey()
 	data, err := sim.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
-	if err != nil || sim.store.pendingCounts[key] > 0 || record.UnmarshalVT(data[:len(data)-checksumSize]) != nil {
+	if err != nil || sim.store.pendingCounts[key] > 0 {
 		return nil
 	}
-	return record.Position
+	position, _ := rollback.DecodePositionRecord(data) // A damaged record reveals nothing.
+	return position
 }

@@ -15,16 +15,16 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-func TestCommitSurvivesPowerLossOfOneHolderWhileOtherIsPaused(t *testing.T) {
+func TestCommitSurvivesPowerLossOfOneHolderAndLossOfOther(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
-		freezePositionFiles(s.b) // B must continue with only its own disk.
 		unblock := s.isolateMachine(s.c)
 		s.commitToAllSessions()
 		s.b.holdDown(true)()
-		s.a.process.Pause()
+		s.a.removePermanently() // B must continue with only its own disk.
 		unblock()
+		s.startOperator()
 		s.readAllSessions()
-		s.a.process.Resume()
+		s.addMachine()
 	})
 }
 
@@ -33,6 +33,7 @@ func TestCommitSurvivesPowerLossOfAllWithoutStore(t *testing.T) {
 		s.store.outageCount++
 		s.commitToAllSessions()
 		s.loseAllPower()
+		s.resumeWithoutStore()
 		s.readAllSessions()
 		s.commitToAllSessions()
 		s.store.outageCount--
@@ -92,7 +93,6 @@ func TestOldDiskDoesNotVoteWhileOtherHolderIsDown(t *testing.T) {
 		unblock := s.isolateMachine(s.c)
 		s.sleep(2 * time.Second)
 		backup := s.b.disk.Clone()
-		freezePositionFiles(s.machines...) // Only the witness record reveals the rollback.
 		s.commitToAllSessions()
 		s.sleep(2 * time.Second)
 		release := s.a.holdDown(true)
@@ -102,6 +102,7 @@ func TestOldDiskDoesNotVoteWhileOtherHolderIsDown(t *testing.T) {
 		unblock()
 		s.requireNoService(10 * time.Second)
 		release()
+		s.startOperator()
 	})
 }
 
@@ -116,6 +117,7 @@ func TestOldDiskDoesNotElectShorterLogAfterAllRestart(t *testing.T) {
 			s.loseAllPower()
 			s.b.replaceDisk(backup)
 			unblock()
+			s.resumeWithoutStore()
 			s.readAllSessions()
 			s.assignRoles()
 		}
@@ -375,4 +377,12 @@ func TestQueuedWritesAreRefusedWhileQuorumDisksAreStalled(t *testing.T) {
 		s.b.disk.SetStalled(false)
 		s.c.disk.SetStalled(false)
 	})
+}
+
+// requireAllVoters hides the witness record of target, so that it cannot proceed with a majority.
+func (sim *simulatedCluster) requireAllVoters(target *machine) {
+	hiddenKey := target.getWitnessKey()
+	sim.store.intercept = func(call storeCall) storeOutcome {
+		return storeOutcome{isFailure: call.key == hiddenKey && call.method == "get"}
+	}
 }

@@ -78,7 +78,6 @@ func TestErasureIsPendingWhileNodeIsStopped(t *testing.T) {
 		release := s.c.holdDown(false)
 		s.requireWrite(deletion)
 		s.requireOverdueErasure("disk_erasure_overdue")
-		freezePositionFiles(s.a, s.b) // They must continue while C is still a member.
 		s.loseAllPower()
 		s.readAllSessions()
 		s.requireOverdueErasure("disk_erasure_overdue")

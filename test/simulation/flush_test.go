@@ -73,6 +73,7 @@ func TestBufferIsKeptUntilManifestIsPublished(t *testing.T) {
 		s.loseAllPower()
 		// The commits are readable only if they are still in the log.
 		s.store.outageCount++
+		s.resumeWithoutStore()
 		s.readAllSessions()
 		_, _ = s.statSession(s.sessions[0].id, 100)
 		s.recordExport()

@@ -139,6 +139,8 @@ func TestCommitOnOldDisksDuringStoreOutageIsKeptAndReported(t *testing.T) {
 				s.store.outageCount++
 				s.startFromSnapshots(saved, getRestartDelay)
 				checkBucket := s.expectUnchangedData()
+				s.requireNoService(10 * time.Second)
+				s.resumeWithoutStore()
 				// The old disks cannot know the bucket's history, so their answers are omitted from it.
 				operationCount := len(s.operations)
 				var markers []marker

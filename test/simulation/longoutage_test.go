@@ -151,6 +151,7 @@ func (l *outageLoad) restartAllNodes(t *testing.T) {
 		m.readLatency = 100 * time.Microsecond
 		m.holdDown(true)()
 	}
+	l.resumeWithoutStore()
 	l.waitUntil("the readiness of all nodes", l.checkReadiness)
 	t.Logf("ready %v after a power loss of all nodes", (l.scheduler.Elapsed() - startTime).Round(time.Millisecond))
 	l.sleep(30 * time.Second) // The leaderships move to their targets.

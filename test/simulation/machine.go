@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
@@ -26,13 +25,9 @@ type machine struct {
 	address  string
 	disk     *memdisk.Disk
 	recorder *syncRecorder
-	// positionFile is emptied by a power loss.
-	positionFile positionFile
-	// stalePosition, unless nil, is the content of positionFile at each start.
-	stalePosition []byte
-	// mayLackDiskProof is true from a power loss or a change of the disk until the cluster stays healthy.
-	mayLackDiskProof bool
-	lastNodeID       uint64
+	// hasRestarted is true from the end of a process until the cluster stays healthy.
+	hasRestarted bool
+	lastNodeID   uint64
 	// isDeclaredLost is true once recover has been told that the disk of this removed machine is gone.
 	isDeclaredLost bool
 	// firstBackup is the disk before the cluster was initialized, or nil.
@@ -123,8 +118,7 @@ func (m *machine) startProcess() {
 		Store: &storeClient{sim.store, m.process, m.address}, Logger: sim.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: sim.settings.Settings,
 		RefusesConnection: m.isConnectionRefused, GenerateKey: sim.generateKey, MeasureCPU: newCPUMeter(m.process),
-		DescribeProcess:  m.commitDurations.describeProcess,
-		OpenPositionFile: func(uint64) replication.PositionFile { return &m.positionFile },
+		DescribeProcess: m.commitDurations.describeProcess,
 	}
 	config.BootClock = bootclock.Clock{ID: 1 + uint64(m.bootTime), Offset: sim.scheduler.Elapsed() - m.bootTime}
 	if m.copiedStore != nil {
@@ -132,9 +126,6 @@ func (m *machine) startProcess() {
 		if !m.sharesStoreLocation {
 			config.StoreLocation = "copy"
 		}
-	}
-	if m.stalePosition != nil {
-		m.positionFile.content = slices.Clone(m.stalePosition)
 	}
 	if m.flags != nil {
 		config.Values = *m.flags
@@ -186,10 +177,10 @@ func (m *machine) handleExit(err error) {
 
 // stopProcess is SIGKILL, or a power loss, which also drops unsynced writes and resets no connection.
 func (m *machine) stopProcess(isPowerLoss bool) {
+	m.hasRestarted = true
 	if isPowerLoss {
 		m.disk.Crash()
 		m.bootTime = m.sim.scheduler.Elapsed()
-		m.positionFile, m.mayLackDiskProof = positionFile{}, true
 	} else {
 		m.disk.KillProcess()
 	}
@@ -214,7 +205,6 @@ func (m *machine) holdDown(isPowerLoss bool) (release func()) {
 func (m *machine) replaceDisk(replacement *memdisk.Disk) {
 	m.stopProcess(m.sim.random.drawChance(0.5))
 	m.disk, m.isDiskNew = replacement, len(replacement.ListFiles()) == 0
-	m.mayLackDiskProof = true
 	clear(m.recorder.unsynced)
 	m.startProcess()
 }

@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
@@ -25,7 +24,7 @@ func (sim *simulatedCluster) startOperator() {
 					delete(healthyNodes, m)
 					continue
 				}
-				m.mayLackDiskProof = m.mayLackDiskProof && healthyNodes[m] != m.node
+				m.hasRestarted = m.hasRestarted && healthyNodes[m] != m.node
 				healthyNodes[m] = m.node
 			}
 			for _, view := range sim.inspectGroups() {
@@ -37,18 +36,17 @@ func (sim *simulatedCluster) startOperator() {
 	})
 }
 
-// declareLostIfAwaited does nothing for a machine whose processes were only killed or stopped, because that must
-// need no operator.
+// declareLostIfAwaited does nothing for a machine that has kept running, because that must need no operator.
 func (sim *simulatedCluster) declareLostIfAwaited(view *groupView, nodeID uint64) {
 	if slices.ContainsFunc(sim.machines, func(m *machine) bool { return !m.isRemoved && m.lastNodeID == nodeID }) {
 		return
 	}
 	for _, m := range sim.machines {
-		if m.node == nil || !m.mayLackDiskProof && !m.mayRetire {
+		if m.node == nil || !m.hasRestarted && !m.mayRetire {
 			continue
 		}
 		replica := m.node.Host().GetGroup(view.id)
-		if replica == nil || !strings.Contains(replica.GetStatus().WaitReason, "qcommit recover") {
+		if replica == nil || !slices.Contains(replica.GetStatus().AwaitedNodeIDs, nodeID) {
 			continue
 		}
 		if sim.declareLost(m, nodeID) == nil {

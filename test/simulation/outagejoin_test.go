@@ -47,6 +47,7 @@ func TestEmptiedDiskIsRebuiltDuringOutage(t *testing.T) {
 			runScenario(t, useBacklog, func(s *scenario) {
 				s.startOutageWithBacklog()
 				s.loseAllPower() // No node can compare its disk with its witness record.
+				s.resumeWithoutStore()
 				s.waitUntil("the readiness of all nodes", s.checkReadiness)
 				for _, m := range []*machine{s.a, s.b, s.c} {
 					m.isSpare = !hasSeeds

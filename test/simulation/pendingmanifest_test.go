@@ -163,6 +163,8 @@ func TestUnpublishedSnapshotConfirmsNoFlush(t *testing.T) {
 			}
 			s.b.holdDown(false)()
 			s.c.holdDown(false)()
+			s.sleep(10 * time.Second)
+			s.resumeWithoutStore()
 		}
 		s.store.intercept = nil
 		s.requireFlush()
@@ -182,6 +184,7 @@ func TestUnpublishedSnapshotIsNotReportedAsLostManifest(t *testing.T) {
 		}
 		defer s.a.holdDown(false)()
 		restart()
+		s.sleep(2 * exclusionDelay) // B rejoins, and then excludes A.
 		var log strings.Builder
 		s.logOutput = &log // Each node uses it from its next start on.
 		s.b.holdDown(false)()

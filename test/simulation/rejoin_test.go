@@ -18,7 +18,6 @@ func (g *groupScenario) backUpWithoutWitness() (rollBack func()) {
 	g.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.method == "put"} }
 	g.isLinkDown = func(from, to *machine) bool { return from == g.b && to == g.c }
 	backup := g.b.disk.Clone()
-	freezePositionFiles(g.b)
 	return func() {
 		g.b.replaceDisk(backup)
 		g.isLinkDown = nil
@@ -139,16 +138,20 @@ func TestOldDiskDoesNotElectShorterLogInRepeatedSplit(t *testing.T) {
 	})
 }
 
-// B passes the rejoin check with C while A, the only witness of its rollback, is silent.
+// B passes the rejoin check with C while A, the only node that has observed a later position of B, is silent.
 func TestOldDiskFormsNoQuorumWithUncheckedWitness(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
-		s.waitForInitialSplits()
-		g := s.selectGroup(0)
-		rollBack := g.backUpWithoutWitness()
+	runExclusionScenario(t, func(s *groupScenario) {
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			if route.to == s.c.address {
+				frame.Position.Sequence = 0
+			}
+			return route.from != s.a.address
+		}
+		s.requireExclusionRecords(true, s.b, s.c)
+		backup := s.b.disk.Clone()
 		s.commitToAllSessions()
-		s.sleep(time.Second)
-		rollBack()
-		g.isLinkDown = func(from, to *machine) bool { return from == s.a || to == s.a }
+		s.sleep(2 * time.Second)
+		s.b.replaceDisk(backup)
 		s.commitToAllSessions()
 		s.sleep(time.Second)
 		release := s.c.holdDown(false)
@@ -162,6 +165,7 @@ func TestOldDiskFormsNoQuorumWithUncheckedWitness(t *testing.T) {
 		s.b.mayRetire = true
 		s.network.filterFrame, s.store.intercept = nil, nil
 		release()
-		g.waitForState("the retirement of "+s.b.address, func() bool { return !s.b.mayRetire })
+		s.startOperator()
+		s.waitForState("the retirement of "+s.b.address, func() bool { return !s.b.mayRetire })
 	})
 }

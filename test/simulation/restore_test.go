@@ -426,6 +426,9 @@ func TestRestoreOfCopyStopsNoNodeOfOriginal(t *testing.T) {
 				s.sleep(3 * time.Second)
 				reveal()
 				s.sleep(20 * time.Second)
+				if name == "stopped" {
+					s.resumeWithoutStore()
+				}
 				s.commitToAllSessions()
 				r.isOldStoreDown = false
 				for _, m := range r.candidates {

@@ -33,6 +33,7 @@ func TestPartitionWithoutQuorumStopsNoFlushAfterChangeOfStoreLocation(t *testing
 			m.copiedStore = s.store
 		}
 		releaseB, releaseC := s.b.holdDown(false), s.c.holdDown(false)
+		s.sleep(exclusionDelay)
 		for _, m := range s.getMembers() {
 			m.holdDown(false)()
 		}

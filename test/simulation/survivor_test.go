@@ -70,6 +70,7 @@ func TestLateManifestOfLostLeaderIsIgnoredAndCollected(t *testing.T) {
 		const putDelay = time.Minute
 		s.waitForInitialSplits()
 		release := s.a.holdDown(false)
+		s.sleep(exclusionDelay)
 		s.crashMachines(false, s.b) // The lost history has higher terms too.
 		operationCount := len(s.operations)
 		var lateKeys []string

@@ -23,6 +23,7 @@ import (
 func (s *scenario) commitWithoutB() (restartB func()) {
 	s.commitToAllSessions()
 	restartB = s.b.holdDown(false)
+	s.sleep(exclusionDelay)
 	s.commitToAllSessions()
 	return restartB
 }

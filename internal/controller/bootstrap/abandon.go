@@ -217,9 +217,7 @@ func inspectElection(group *clustermap.Group, observed clustermap.Observations) 
 	mayElect = replication.HasQuorum(group.Membership, func(member *rpb.Member) bool {
 		replica := findReplicaReport(observed.GetNodeReport(member.NodeId), group)
 		for _, other := range group.Membership.GetMembers() {
-			// A wait reason has the ID of a node only if nothing but that node or a recovery can end the wait.
-			isAwaited := strings.Contains(replica.GetWaitReason(), clustermap.FormatID(other.NodeId))
-			if isAwaited && observed.GetNodeReport(other.NodeId) == nil {
+			if clustermap.AwaitsNode(replica, other.NodeId) && observed.GetNodeReport(other.NodeId) == nil {
 				cause = "it has no leader, and " + replica.WaitReason
 				return false
 			}

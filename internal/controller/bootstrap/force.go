@@ -9,9 +9,9 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/node/rollback"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
 )
 
 // resumeTimeout bounds the wait for the forced groups to replay their logs and publish a manifest.
@@ -39,7 +39,7 @@ func (r *recovery) refreshReports(ctx context.Context) error {
 func (r *recovery) revokeLostNodes(ctx context.Context) error {
 	r.hasChanges = true
 	for _, id := range r.loss.NodeIds {
-		if err := replication.RevokeWitness(ctx, r.Guard, id); err != nil {
+		if err := rollback.RevokeNode(ctx, r.Guard, id); err != nil {
 			return fmt.Errorf("revoke the disk of node %016x: %w", id, err)
 		}
 	}

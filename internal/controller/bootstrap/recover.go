@@ -76,7 +76,11 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 	if request.AllowMissingData && !request.FromBucket {
 		return nil, grpcstatus.Error(codes.InvalidArgument, "--allow-missing-data requires --from-bucket")
 	}
-	if len(request.LostNodes) == 0 && !request.FromBucket {
+	if request.WithoutStore && (request.FromBucket || len(request.LostNodes) > 0) {
+		return nil, grpcstatus.Error(codes.InvalidArgument,
+			"--without-store cannot be combined with --from-bucket or lost nodes, which need the object store")
+	}
+	if len(request.LostNodes) == 0 && !request.FromBucket && !request.WithoutStore {
 		return nil, grpcstatus.Error(codes.InvalidArgument,
 			"lost_nodes is empty, expected the addresses or IDs of the lost nodes")
 	}
@@ -92,8 +96,12 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 	for _, node := range r.clusterMap.Nodes {
 		r.probedNodeIDs[node.Id] = true
 	}
-	steps := []func(context.Context) error{r.checkMapHasAllNodes, r.resolveLostNodes, r.checkLostNodes, r.inspectGroups}
-	if request.Force {
+	steps := []func(context.Context) error{
+		r.checkMapHasAllNodes, r.resolveLostNodes, r.checkLostNodes, r.inspectGroups, r.listWaitingGroups,
+	}
+	if request.WithoutStore {
+		steps = []func(context.Context) error{r.resumeWithoutStore}
+	} else if request.Force {
 		steps = append(steps, r.revokeLostNodes, r.waitForElections, r.forceGroups, r.recordLoss)
 	}
 	if err := runRecoverySteps(ctx, steps...); err != nil {

@@ -1,6 +1,11 @@
 package clustermap
 
-import "github.com/qcommit/qcommit/internal/gen/controllerpb"
+import (
+	"slices"
+	"strings"
+
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+)
 
 // FindReplicaReport returns nil if the node with nodeID is silent or has no replica of group.
 func FindReplicaReport(group *Group, nodeID uint64, observations Observations) *controllerpb.GroupReport {
@@ -29,4 +34,11 @@ func HasLeader(group *Group, observations Observations) bool {
 		}
 	}
 	return leaderID != 0 && observations.GetNodeReport(leaderID) == nil
+}
+
+// AwaitsNode reports whether only the node, or a recovery that names it, can end the wait of replica.
+func AwaitsNode(replica *controllerpb.GroupReport, nodeID uint64) bool {
+	// Release 0.4.0 has the IDs in the wait reason.
+	return slices.Contains(replica.GetAwaitedNodeIds(), nodeID) ||
+		strings.Contains(replica.GetWaitReason(), FormatID(nodeID))
 }

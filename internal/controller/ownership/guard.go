@@ -134,7 +134,7 @@ func (g *Guard) verifyMarker(ctx context.Context) error {
 	return err
 }
 
-// VerifyOwner implements replication.GuardedStore.
+// VerifyOwner implements rollback.GuardedStore.
 func (g *Guard) VerifyOwner(ctx context.Context) error { return g.verifyMarker(ctx) }
 
 func (g *Guard) requireOwnership(ctx context.Context) error {
@@ -154,7 +154,7 @@ func (g *Guard) Put(ctx context.Context, key string, data []byte) error {
 			return err
 		}
 	}
-	needsLease := !strings.HasPrefix(key, "witness/") // No other cluster has the key of a witness record.
+	needsLease := !strings.HasPrefix(key, "witness/") // No other cluster has the key of a position record.
 	verify := g.requireOwnership
 	if needsLease && g.options.Runtime.Elapsed() >= time.Duration(g.leaseEnd.Load()) {
 		verify = g.verifyMarker

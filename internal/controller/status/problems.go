@@ -48,7 +48,7 @@ var problemKinds = []problemKind{
 	},
 	{
 		"replica_waiting", "Replicas wait before they rejoin their groups",
-		"Restart the other replicas' nodes, restore access to the object store, or run the named command.",
+		"Restart the other replicas' nodes, repair the network, or restore access to the object store.",
 	},
 	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling",
 		"Restore the store's throughput, lower the load, add nodes, enlarge the disks or raise the buffer limit."},

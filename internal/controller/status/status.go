@@ -67,6 +67,7 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 	}
 	addUsage(status.Total, &pb.PartitionUsage{OldestPendingErasureAgeMs: getUnrecordedAgeMs(input)})
 	findProblems(input, status).applyToStatus(status)
+	setWaitAction(status, describeWaitAction(input))
 	return status
 }
 

@@ -1149,6 +1149,10 @@ type GroupReport struct {
 	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Why the replica does not take part in its group yet.
 	WaitReason string `protobuf:"bytes,9,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// The silent voters without which the replica continues only if they are declared lost.
+	AwaitedNodeIds []uint64 `protobuf:"fixed64,170,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
+	// All voters have restarted, and the replica serves only after the store has answered.
+	AwaitsStore bool `protobuf:"varint,171,opt,name=awaits_store,json=awaitsStore,proto3" json:"awaits_store,omitempty"`
 	// The replica fetches its index, and cannot lead yet.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// The term of the entry at last_index. 0 from release 0.3.
@@ -1291,6 +1295,20 @@ func (x *GroupReport) GetWaitReason() string {
 		return x.WaitReason
 	}
 	return ""
+}
+
+func (x *GroupReport) GetAwaitedNodeIds() []uint64 {
+	if x != nil {
+		return x.AwaitedNodeIds
+	}
+	return nil
+}
+
+func (x *GroupReport) GetAwaitsStore() bool {
+	if x != nil {
+		return x.AwaitsStore
+	}
+	return false
 }
 
 func (x *GroupReport) GetIsLoading() bool {
@@ -2317,6 +2335,8 @@ type LostNodes struct {
 	MapEpoch uint64 `protobuf:"varint,2,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// The groups of which the recipient becomes the only member.
 	ForcedGroups []*ForcedGroup `protobuf:"bytes,4,rep,name=forced_groups,json=forcedGroups,proto3" json:"forced_groups,omitempty"`
+	// The first hashes of the partitions that serve without waiting for the store.
+	GroupsWithoutStore []uint64 `protobuf:"fixed64,6,rep,packed,name=groups_without_store,json=groupsWithoutStore,proto3" json:"groups_without_store,omitempty"`
 	// The generation in which those partitions continue.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Only in force_membership: the newest known memberships of the recipient's groups.
@@ -2372,6 +2392,13 @@ func (x *LostNodes) GetMapEpoch() uint64 {
 func (x *LostNodes) GetForcedGroups() []*ForcedGroup {
 	if x != nil {
 		return x.ForcedGroups
+	}
+	return nil
+}
+
+func (x *LostNodes) GetGroupsWithoutStore() []uint64 {
+	if x != nil {
+		return x.GroupsWithoutStore
 	}
 	return nil
 }
@@ -3337,7 +3364,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xbf\v\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\x8e\f\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -3353,7 +3380,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1f\n" +
 	"\vwait_reason\x18\t \x01(\tR\n" +
-	"waitReason\x12\x1d\n" +
+	"waitReason\x12)\n" +
+	"\x10awaited_node_ids\x18\xaa\x01 \x03(\x06R\x0eawaitedNodeIds\x12\"\n" +
+	"\fawaits_store\x18\xab\x01 \x01(\bR\vawaitsStore\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12\x1c\n" +
 	"\tlast_term\x18\x82\x01 \x01(\x04R\blastTerm\x12P\n" +
@@ -3464,11 +3493,12 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"Invitation\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xde\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x90\x02\n" +
 	"\tLostNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12B\n" +
-	"\rforced_groups\x18\x04 \x03(\v2\x1d.qcommit.internal.ForcedGroupR\fforcedGroups\x12\x1e\n" +
+	"\rforced_groups\x18\x04 \x03(\v2\x1d.qcommit.internal.ForcedGroupR\fforcedGroups\x120\n" +
+	"\x14groups_without_store\x18\x06 \x03(\x06R\x12groupsWithoutStore\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x125\n" +

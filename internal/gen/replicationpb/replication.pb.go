@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExclusionMessage_Type int32
+
+const (
+	// A rejoin.Offer.
+	ExclusionMessage_OFFER ExclusionMessage_Type = 0
+	// The sender has synced a record with id and partner_id.
+	ExclusionMessage_OFFER_STORED ExclusionMessage_Type = 1
+	// The recipient must end any exclusion with the sender. id is that of the sender's, or 0.
+	ExclusionMessage_END_REQUEST ExclusionMessage_Type = 2
+	// The sender has no record of such an exclusion. id is that of the request.
+	ExclusionMessage_END_CONFIRMATION ExclusionMessage_Type = 3
+)
+
+// Enum value maps for ExclusionMessage_Type.
+var (
+	ExclusionMessage_Type_name = map[int32]string{
+		0: "OFFER",
+		1: "OFFER_STORED",
+		2: "END_REQUEST",
+		3: "END_CONFIRMATION",
+	}
+	ExclusionMessage_Type_value = map[string]int32{
+		"OFFER":            0,
+		"OFFER_STORED":     1,
+		"END_REQUEST":      2,
+		"END_CONFIRMATION": 3,
+	}
+)
+
+func (x ExclusionMessage_Type) Enum() *ExclusionMessage_Type {
+	p := new(ExclusionMessage_Type)
+	*p = x
+	return p
+}
+
+func (x ExclusionMessage_Type) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExclusionMessage_Type) Descriptor() protoreflect.EnumDescriptor {
+	return file_qcommit_internal_replication_proto_enumTypes[0].Descriptor()
+}
+
+func (ExclusionMessage_Type) Type() protoreflect.EnumType {
+	return &file_qcommit_internal_replication_proto_enumTypes[0]
+}
+
+func (x ExclusionMessage_Type) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExclusionMessage_Type.Descriptor instead.
+func (ExclusionMessage_Type) EnumDescriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{7, 0}
+}
+
 // Identity is stored in the WAL, so that a node without its WAL is a new node.
 type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -138,8 +194,8 @@ func (x *Position) GetSequence() uint64 {
 	return 0
 }
 
-// Witness is the bucket object in which a node records its own position.
-type Witness struct {
+// PositionRecord is the bucket object in which a node records its own position.
+type PositionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
@@ -147,20 +203,20 @@ type Witness struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Witness) Reset() {
-	*x = Witness{}
+func (x *PositionRecord) Reset() {
+	*x = PositionRecord{}
 	mi := &file_qcommit_internal_replication_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Witness) String() string {
+func (x *PositionRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Witness) ProtoMessage() {}
+func (*PositionRecord) ProtoMessage() {}
 
-func (x *Witness) ProtoReflect() protoreflect.Message {
+func (x *PositionRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_qcommit_internal_replication_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -172,93 +228,21 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
+// Deprecated: Use PositionRecord.ProtoReflect.Descriptor instead.
+func (*PositionRecord) Descriptor() ([]byte, []int) {
 	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Witness) GetFormatVersion() uint32 {
+func (x *PositionRecord) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
 	}
 	return 0
 }
 
-func (x *Witness) GetPosition() *Position {
+func (x *PositionRecord) GetPosition() *Position {
 	if x != nil {
 		return x.Position
-	}
-	return nil
-}
-
-// PeerBoot is the newest boot of another node, which a node stores in its WAL.
-type PeerBoot struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The boot has ended at position. Its disk was complete, unless the witness record or a peer shows a later boot.
-	IsShutdown bool `protobuf:"varint,2,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
-	// Earlier boots, oldest first, until this one has confirmed a report with them.
-	PreviousBoots []*PeerBoot `protobuf:"bytes,3,rep,name=previous_boots,json=previousBoots,proto3" json:"previous_boots,omitempty"`
-	// The position of the newest earlier boot with is_shutdown. It outlives the confirmation.
-	LastShutdown  *Position `protobuf:"bytes,4,opt,name=last_shutdown,json=lastShutdown,proto3" json:"last_shutdown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PeerBoot) Reset() {
-	*x = PeerBoot{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PeerBoot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PeerBoot) ProtoMessage() {}
-
-func (x *PeerBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PeerBoot.ProtoReflect.Descriptor instead.
-func (*PeerBoot) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *PeerBoot) GetPosition() *Position {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *PeerBoot) GetIsShutdown() bool {
-	if x != nil {
-		return x.IsShutdown
-	}
-	return false
-}
-
-func (x *PeerBoot) GetPreviousBoots() []*PeerBoot {
-	if x != nil {
-		return x.PreviousBoots
-	}
-	return nil
-}
-
-func (x *PeerBoot) GetLastShutdown() *Position {
-	if x != nil {
-		return x.LastShutdown
 	}
 	return nil
 }
@@ -275,7 +259,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +271,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +284,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -351,7 +335,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +347,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +360,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -430,14 +414,15 @@ type ReplicaMetadata struct {
 	// The replica has already forked for every entry up to this index.
 	ForkIndex uint64 `protobuf:"varint,3,opt,name=fork_index,json=forkIndex,proto3" json:"fork_index,omitempty"`
 	// The group ID of the newest fork of this replica or its ancestors, or 0. Later forks have lower IDs.
-	LastChildId   uint64 `protobuf:"fixed64,4,opt,name=last_child_id,json=lastChildId,proto3" json:"last_child_id,omitempty"`
+	LastChildId   uint64           `protobuf:"fixed64,4,opt,name=last_child_id,json=lastChildId,proto3" json:"last_child_id,omitempty"`
+	Exclusion     *ExclusionRecord `protobuf:"bytes,5,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +434,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +447,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaMetadata) GetReplicaId() uint64 {
@@ -493,6 +478,193 @@ func (x *ReplicaMetadata) GetLastChildId() uint64 {
 	return 0
 }
 
+func (x *ReplicaMetadata) GetExclusion() *ExclusionRecord {
+	if x != nil {
+		return x.Exclusion
+	}
+	return nil
+}
+
+// ExclusionRecord is a rejoin.ExclusionRecord: two voters drop the Raft messages of the third.
+type ExclusionRecord struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ExcludedReplicaId uint64                 `protobuf:"fixed64,1,opt,name=excluded_replica_id,json=excludedReplicaId,proto3" json:"excluded_replica_id,omitempty"`
+	PartnerReplicaId  uint64                 `protobuf:"fixed64,2,opt,name=partner_replica_id,json=partnerReplicaId,proto3" json:"partner_replica_id,omitempty"`
+	// The exclusion IDs of this replica and of its partner.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	PartnerId     uint64 `protobuf:"fixed64,4,opt,name=partner_id,json=partnerId,proto3" json:"partner_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExclusionRecord) Reset() {
+	*x = ExclusionRecord{}
+	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExclusionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExclusionRecord) ProtoMessage() {}
+
+func (x *ExclusionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExclusionRecord.ProtoReflect.Descriptor instead.
+func (*ExclusionRecord) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ExclusionRecord) GetExcludedReplicaId() uint64 {
+	if x != nil {
+		return x.ExcludedReplicaId
+	}
+	return 0
+}
+
+func (x *ExclusionRecord) GetPartnerReplicaId() uint64 {
+	if x != nil {
+		return x.PartnerReplicaId
+	}
+	return 0
+}
+
+func (x *ExclusionRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ExclusionRecord) GetPartnerId() uint64 {
+	if x != nil {
+		return x.PartnerId
+	}
+	return 0
+}
+
+// ExclusionMessage passes between the two partners of an exclusion.
+type ExclusionMessage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Type    ExclusionMessage_Type  `protobuf:"varint,2,opt,name=type,proto3,enum=qcommit.internal.ExclusionMessage_Type" json:"type,omitempty"`
+	// The sender's replica ID.
+	From              uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	Id                uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	PartnerId         uint64 `protobuf:"fixed64,5,opt,name=partner_id,json=partnerId,proto3" json:"partner_id,omitempty"`
+	ExcludedReplicaId uint64 `protobuf:"fixed64,6,opt,name=excluded_replica_id,json=excludedReplicaId,proto3" json:"excluded_replica_id,omitempty"`
+	Term              uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm          uint64 `protobuf:"varint,8,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex         uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ExclusionMessage) Reset() {
+	*x = ExclusionMessage{}
+	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExclusionMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExclusionMessage) ProtoMessage() {}
+
+func (x *ExclusionMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExclusionMessage.ProtoReflect.Descriptor instead.
+func (*ExclusionMessage) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExclusionMessage) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ExclusionMessage) GetType() ExclusionMessage_Type {
+	if x != nil {
+		return x.Type
+	}
+	return ExclusionMessage_OFFER
+}
+
+func (x *ExclusionMessage) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ExclusionMessage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ExclusionMessage) GetPartnerId() uint64 {
+	if x != nil {
+		return x.PartnerId
+	}
+	return 0
+}
+
+func (x *ExclusionMessage) GetExcludedReplicaId() uint64 {
+	if x != nil {
+		return x.ExcludedReplicaId
+	}
+	return 0
+}
+
+func (x *ExclusionMessage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ExclusionMessage) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ExclusionMessage) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // Checkpoint is the data of a Raft snapshot.
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -500,8 +672,8 @@ type Checkpoint struct {
 	// The newest applied membership, whose index can exceed the snapshot's.
 	Membership *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	State      []byte      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// The first committed entry after each recent cold start, in log order.
-	ColdStarts []*EntryPosition `protobuf:"bytes,4,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	// The first committed entry after each recent start of an unverified quorum, in log order.
+	UnverifiedQuorumStarts []*EntryPosition `protobuf:"bytes,4,rep,name=unverified_quorum_starts,json=unverifiedQuorumStarts,proto3" json:"unverified_quorum_starts,omitempty"`
 	// The entries at which this group has forked, in log order.
 	Forks         []*EntryPosition `protobuf:"bytes,5,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -510,7 +682,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +694,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +707,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetFormatVersion() uint32 {
@@ -559,9 +731,9 @@ func (x *Checkpoint) GetState() []byte {
 	return nil
 }
 
-func (x *Checkpoint) GetColdStarts() []*EntryPosition {
+func (x *Checkpoint) GetUnverifiedQuorumStarts() []*EntryPosition {
 	if x != nil {
-		return x.ColdStarts
+		return x.UnverifiedQuorumStarts
 	}
 	return nil
 }
@@ -583,7 +755,7 @@ type EntryPosition struct {
 
 func (x *EntryPosition) Reset() {
 	*x = EntryPosition{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +767,7 @@ func (x *EntryPosition) String() string {
 func (*EntryPosition) ProtoMessage() {}
 
 func (x *EntryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +780,7 @@ func (x *EntryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPosition.ProtoReflect.Descriptor instead.
 func (*EntryPosition) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryPosition) GetTerm() uint64 {
@@ -636,7 +808,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +820,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +833,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -710,7 +882,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +894,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +907,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftMessage) GetGroupId() uint64 {
@@ -841,14 +1013,16 @@ type ReplicaQuery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The round of the sender's rejoin check.
-	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// The sender's rejoin check is not pending.
+	HasPassedCheck bool `protobuf:"varint,3,opt,name=has_passed_check,json=hasPassedCheck,proto3" json:"has_passed_check,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaQuery) Reset() {
 	*x = ReplicaQuery{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1034,7 @@ func (x *ReplicaQuery) String() string {
 func (*ReplicaQuery) ProtoMessage() {}
 
 func (x *ReplicaQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1047,7 @@ func (x *ReplicaQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaQuery.ProtoReflect.Descriptor instead.
 func (*ReplicaQuery) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaQuery) GetGroupId() uint64 {
@@ -890,6 +1064,13 @@ func (x *ReplicaQuery) GetRound() uint64 {
 	return 0
 }
 
+func (x *ReplicaQuery) GetHasPassedCheck() bool {
+	if x != nil {
+		return x.HasPassedCheck
+	}
+	return false
+}
+
 type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -902,19 +1083,15 @@ type ReplicaReport struct {
 	// Whether the replica could serve as leader.
 	IsReady bool `protobuf:"varint,7,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// The positions that the reporting node has seen from the recipient.
-	WitnessedPositions []*Position `protobuf:"bytes,8,rep,name=witnessed_positions,json=witnessedPositions,proto3" json:"witnessed_positions,omitempty"`
-	// Whether the reporting node's witness record in the bucket agrees with its disk.
+	ObservedPositions []*Position `protobuf:"bytes,8,rep,name=observed_positions,json=observedPositions,proto3" json:"observed_positions,omitempty"`
+	// Whether the reporting node's position record in the bucket agrees with its disk.
 	HasCheckedBucket bool `protobuf:"varint,9,opt,name=has_checked_bucket,json=hasCheckedBucket,proto3" json:"has_checked_bucket,omitempty"`
-	// The round of the query, or 0 for a report without one. Release 0.3.0 omits it.
+	// The round of the query, or 0 for a report without one. It is always present.
 	Round *uint64 `protobuf:"varint,10,opt,name=round,proto3,oneof" json:"round,omitempty"`
-	// Whether the reporting node's disk is proven complete.
-	IsDiskComplete bool `protobuf:"varint,11,opt,name=is_disk_complete,json=isDiskComplete,proto3" json:"is_disk_complete,omitempty"`
-	// Whether the reporting node's logs may stem from a disk that is known to have lost writes.
-	SuspectsRollback bool `protobuf:"varint,12,opt,name=suspects_rollback,json=suspectsRollback,proto3" json:"suspects_rollback,omitempty"`
-	// PeerBoot.previous_boots of the recipient's current boot.
-	PreviousBoots []*PeerBoot `protobuf:"bytes,13,rep,name=previous_boots,json=previousBoots,proto3" json:"previous_boots,omitempty"`
-	// PeerBoot.last_shutdown of the recipient's current boot.
-	LastShutdown *Position `protobuf:"bytes,14,opt,name=last_shutdown,json=lastShutdown,proto3" json:"last_shutdown,omitempty"`
+	// The record on the replica's disk.
+	Exclusion *ExclusionRecord `protobuf:"bytes,15,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
+	// The result of RejoinCheck.IsLogVerified. For release 0.4.0, is_ready implies it.
+	IsLogVerified bool `protobuf:"varint,16,opt,name=is_log_verified,json=isLogVerified,proto3" json:"is_log_verified,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
@@ -927,7 +1104,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1116,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1129,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaReport) GetGroupId() uint64 {
@@ -1004,9 +1181,9 @@ func (x *ReplicaReport) GetIsReady() bool {
 	return false
 }
 
-func (x *ReplicaReport) GetWitnessedPositions() []*Position {
+func (x *ReplicaReport) GetObservedPositions() []*Position {
 	if x != nil {
-		return x.WitnessedPositions
+		return x.ObservedPositions
 	}
 	return nil
 }
@@ -1025,32 +1202,18 @@ func (x *ReplicaReport) GetRound() uint64 {
 	return 0
 }
 
-func (x *ReplicaReport) GetIsDiskComplete() bool {
+func (x *ReplicaReport) GetExclusion() *ExclusionRecord {
 	if x != nil {
-		return x.IsDiskComplete
-	}
-	return false
-}
-
-func (x *ReplicaReport) GetSuspectsRollback() bool {
-	if x != nil {
-		return x.SuspectsRollback
-	}
-	return false
-}
-
-func (x *ReplicaReport) GetPreviousBoots() []*PeerBoot {
-	if x != nil {
-		return x.PreviousBoots
+		return x.Exclusion
 	}
 	return nil
 }
 
-func (x *ReplicaReport) GetLastShutdown() *Position {
+func (x *ReplicaReport) GetIsLogVerified() bool {
 	if x != nil {
-		return x.LastShutdown
+		return x.IsLogVerified
 	}
-	return nil
+	return false
 }
 
 func (x *ReplicaReport) GetIsLoading() bool {
@@ -1111,18 +1274,15 @@ type Frame struct {
 	// The sender's index of flushed data has reached its limit.
 	IsIndexFull bool `protobuf:"varint,30,opt,name=is_index_full,json=isIndexFull,proto3" json:"is_index_full,omitempty"`
 	// The bits of replication.Impairments. 0 from a release without this field.
-	Impairments uint32 `protobuf:"varint,40,opt,name=impairments,proto3" json:"impairments,omitempty"`
-	// The sender has shut down at position; see PeerBoot.is_shutdown.
-	IsShutdown bool `protobuf:"varint,41,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
-	// In this boot, the sender has compared its disk with a report of the recipient.
-	HasReport     bool `protobuf:"varint,42,opt,name=has_report,json=hasReport,proto3" json:"has_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Impairments       uint32              `protobuf:"varint,40,opt,name=impairments,proto3" json:"impairments,omitempty"`
+	ExclusionMessages []*ExclusionMessage `protobuf:"bytes,43,rep,name=exclusion_messages,json=exclusionMessages,proto3" json:"exclusion_messages,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1294,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1307,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Frame) GetProtocolVersion() uint32 {
@@ -1304,18 +1464,11 @@ func (x *Frame) GetImpairments() uint32 {
 	return 0
 }
 
-func (x *Frame) GetIsShutdown() bool {
+func (x *Frame) GetExclusionMessages() []*ExclusionMessage {
 	if x != nil {
-		return x.IsShutdown
+		return x.ExclusionMessages
 	}
-	return false
-}
-
-func (x *Frame) GetHasReport() bool {
-	if x != nil {
-		return x.HasReport
-	}
-	return false
+	return nil
 }
 
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
@@ -1330,16 +1483,10 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"?\n" +
 	"\bPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"h\n" +
-	"\aWitness\x12%\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"o\n" +
+	"\x0ePositionRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
-	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"\xe7\x01\n" +
-	"\bPeerBoot\x126\n" +
-	"\bposition\x18\x01 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12\x1f\n" +
-	"\vis_shutdown\x18\x02 \x01(\bR\n" +
-	"isShutdown\x12A\n" +
-	"\x0eprevious_boots\x18\x03 \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\x12?\n" +
-	"\rlast_shutdown\x18\x04 \x01(\v2\x1a.qcommit.internal.PositionR\flastShutdown\"y\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"y\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x17\n" +
@@ -1354,23 +1501,46 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
 	"\x13incoming_replica_id\x18\x04 \x01(\x06R\x11incomingReplicaId\x12.\n" +
 	"\x13outgoing_replica_id\x18\x05 \x01(\x06R\x11outgoingReplicaId\x12\"\n" +
-	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\x9a\x01\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xdb\x01\n" +
 	"\x0fReplicaMetadata\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12%\n" +
 	"\x0ecreation_index\x18\x02 \x01(\x04R\rcreationIndex\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x03 \x01(\x04R\tforkIndex\x12\"\n" +
-	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\"\x80\x02\n" +
+	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\x12?\n" +
+	"\texclusion\x18\x05 \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\"\x9e\x01\n" +
+	"\x0fExclusionRecord\x12.\n" +
+	"\x13excluded_replica_id\x18\x01 \x01(\x06R\x11excludedReplicaId\x12,\n" +
+	"\x12partner_replica_id\x18\x02 \x01(\x06R\x10partnerReplicaId\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"partner_id\x18\x04 \x01(\x06R\tpartnerId\"\xf9\x02\n" +
+	"\x10ExclusionMessage\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12;\n" +
+	"\x04type\x18\x02 \x01(\x0e2'.qcommit.internal.ExclusionMessage.TypeR\x04type\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"partner_id\x18\x05 \x01(\x06R\tpartnerId\x12.\n" +
+	"\x13excluded_replica_id\x18\x06 \x01(\x06R\x11excludedReplicaId\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\b \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\t \x01(\x04R\tlastIndex\"J\n" +
+	"\x04Type\x12\t\n" +
+	"\x05OFFER\x10\x00\x12\x10\n" +
+	"\fOFFER_STORED\x10\x01\x12\x0f\n" +
+	"\vEND_REQUEST\x10\x02\x12\x14\n" +
+	"\x10END_CONFIRMATION\x10\x03\"\x99\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1c.qcommit.internal.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state\x12@\n" +
-	"\vcold_starts\x18\x04 \x03(\v2\x1f.qcommit.internal.EntryPositionR\n" +
-	"coldStarts\x125\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\x12Y\n" +
+	"\x18unverified_quorum_starts\x18\x04 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x16unverifiedQuorumStarts\x125\n" +
 	"\x05forks\x18\x05 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x05forks\"9\n" +
 	"\rEntryPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -1395,10 +1565,11 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\f \x01(\fR\acontext\x12\x1a\n" +
 	"\bsnapshot\x18\r \x01(\fR\bsnapshot\x128\n" +
-	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\"?\n" +
+	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\"i\n" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xd1\x05\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12(\n" +
+	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xe3\x04\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1410,20 +1581,18 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x1c.qcommit.internal.MembershipR\n" +
 	"membership\x12\x19\n" +
-	"\bis_ready\x18\a \x01(\bR\aisReady\x12K\n" +
-	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
+	"\bis_ready\x18\a \x01(\bR\aisReady\x12I\n" +
+	"\x12observed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x11observedPositions\x12,\n" +
 	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x19\n" +
 	"\x05round\x18\n" +
-	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12(\n" +
-	"\x10is_disk_complete\x18\v \x01(\bR\x0eisDiskComplete\x12+\n" +
-	"\x11suspects_rollback\x18\f \x01(\bR\x10suspectsRollback\x12A\n" +
-	"\x0eprevious_boots\x18\r \x03(\v2\x1a.qcommit.internal.PeerBootR\rpreviousBoots\x12?\n" +
-	"\rlast_shutdown\x18\x0e \x01(\v2\x1a.qcommit.internal.PositionR\flastShutdown\x12\x1d\n" +
+	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12?\n" +
+	"\texclusion\x18\x0f \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\x12&\n" +
+	"\x0fis_log_verified\x18\x10 \x01(\bR\risLogVerified\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
 	"\bmay_fork\x18R \x01(\bR\amayForkB\b\n" +
-	"\x06_round\"\xb0\a\n" +
+	"\x06_roundJ\x04\b\v\x10\x0f\"\xcf\a\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1453,11 +1622,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"probe_time\x18\x12 \x01(\x03R\tprobeTime\x12*\n" +
 	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTime\x12\"\n" +
 	"\ris_index_full\x18\x1e \x01(\bR\visIndexFull\x12 \n" +
-	"\vimpairments\x18( \x01(\rR\vimpairments\x12\x1f\n" +
-	"\vis_shutdown\x18) \x01(\bR\n" +
-	"isShutdown\x12\x1d\n" +
-	"\n" +
-	"has_report\x18* \x01(\bR\thasReportJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
+	"\vimpairments\x18( \x01(\rR\vimpairments\x12Q\n" +
+	"\x12exclusion_messages\x18+ \x03(\v2\".qcommit.internal.ExclusionMessageR\x11exclusionMessagesJ\x04\b\x18\x10\x19J\x04\b)\x10*J\x04\b*\x10+B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once
@@ -1471,46 +1637,48 @@ func file_qcommit_internal_replication_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_replication_proto_rawDescData
 }
 
-var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_qcommit_internal_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_qcommit_internal_replication_proto_goTypes = []any{
-	(*Identity)(nil),        // 0: qcommit.internal.Identity
-	(*Position)(nil),        // 1: qcommit.internal.Position
-	(*Witness)(nil),         // 2: qcommit.internal.Witness
-	(*PeerBoot)(nil),        // 3: qcommit.internal.PeerBoot
-	(*Member)(nil),          // 4: qcommit.internal.Member
-	(*Membership)(nil),      // 5: qcommit.internal.Membership
-	(*ReplicaMetadata)(nil), // 6: qcommit.internal.ReplicaMetadata
-	(*Checkpoint)(nil),      // 7: qcommit.internal.Checkpoint
-	(*EntryPosition)(nil),   // 8: qcommit.internal.EntryPosition
-	(*Entry)(nil),           // 9: qcommit.internal.Entry
-	(*RaftMessage)(nil),     // 10: qcommit.internal.RaftMessage
-	(*ReplicaQuery)(nil),    // 11: qcommit.internal.ReplicaQuery
-	(*ReplicaReport)(nil),   // 12: qcommit.internal.ReplicaReport
-	(*Frame)(nil),           // 13: qcommit.internal.Frame
+	(ExclusionMessage_Type)(0), // 0: qcommit.internal.ExclusionMessage.Type
+	(*Identity)(nil),           // 1: qcommit.internal.Identity
+	(*Position)(nil),           // 2: qcommit.internal.Position
+	(*PositionRecord)(nil),     // 3: qcommit.internal.PositionRecord
+	(*Member)(nil),             // 4: qcommit.internal.Member
+	(*Membership)(nil),         // 5: qcommit.internal.Membership
+	(*ReplicaMetadata)(nil),    // 6: qcommit.internal.ReplicaMetadata
+	(*ExclusionRecord)(nil),    // 7: qcommit.internal.ExclusionRecord
+	(*ExclusionMessage)(nil),   // 8: qcommit.internal.ExclusionMessage
+	(*Checkpoint)(nil),         // 9: qcommit.internal.Checkpoint
+	(*EntryPosition)(nil),      // 10: qcommit.internal.EntryPosition
+	(*Entry)(nil),              // 11: qcommit.internal.Entry
+	(*RaftMessage)(nil),        // 12: qcommit.internal.RaftMessage
+	(*ReplicaQuery)(nil),       // 13: qcommit.internal.ReplicaQuery
+	(*ReplicaReport)(nil),      // 14: qcommit.internal.ReplicaReport
+	(*Frame)(nil),              // 15: qcommit.internal.Frame
 }
 var file_qcommit_internal_replication_proto_depIdxs = []int32{
-	1,  // 0: qcommit.internal.Witness.position:type_name -> qcommit.internal.Position
-	1,  // 1: qcommit.internal.PeerBoot.position:type_name -> qcommit.internal.Position
-	3,  // 2: qcommit.internal.PeerBoot.previous_boots:type_name -> qcommit.internal.PeerBoot
-	1,  // 3: qcommit.internal.PeerBoot.last_shutdown:type_name -> qcommit.internal.Position
-	4,  // 4: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
-	5,  // 5: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
-	8,  // 6: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
-	8,  // 7: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
-	9,  // 8: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	5,  // 9: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	1,  // 10: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
-	3,  // 11: qcommit.internal.ReplicaReport.previous_boots:type_name -> qcommit.internal.PeerBoot
-	1,  // 12: qcommit.internal.ReplicaReport.last_shutdown:type_name -> qcommit.internal.Position
-	1,  // 13: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	10, // 14: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	11, // 15: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	12, // 16: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 0: qcommit.internal.PositionRecord.position:type_name -> qcommit.internal.Position
+	4,  // 1: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
+	7,  // 2: qcommit.internal.ReplicaMetadata.exclusion:type_name -> qcommit.internal.ExclusionRecord
+	0,  // 3: qcommit.internal.ExclusionMessage.type:type_name -> qcommit.internal.ExclusionMessage.Type
+	5,  // 4: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
+	10, // 5: qcommit.internal.Checkpoint.unverified_quorum_starts:type_name -> qcommit.internal.EntryPosition
+	10, // 6: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
+	11, // 7: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	5,  // 8: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	2,  // 9: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position
+	7,  // 10: qcommit.internal.ReplicaReport.exclusion:type_name -> qcommit.internal.ExclusionRecord
+	2,  // 11: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	12, // 12: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	13, // 13: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	14, // 14: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	8,  // 15: qcommit.internal.Frame.exclusion_messages:type_name -> qcommit.internal.ExclusionMessage
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
@@ -1518,19 +1686,20 @@ func file_qcommit_internal_replication_proto_init() {
 	if File_qcommit_internal_replication_proto != nil {
 		return
 	}
-	file_qcommit_internal_replication_proto_msgTypes[12].OneofWrappers = []any{}
+	file_qcommit_internal_replication_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_replication_proto_rawDesc), len(file_qcommit_internal_replication_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_qcommit_internal_replication_proto_goTypes,
 		DependencyIndexes: file_qcommit_internal_replication_proto_depIdxs,
+		EnumInfos:         file_qcommit_internal_replication_proto_enumTypes,
 		MessageInfos:      file_qcommit_internal_replication_proto_msgTypes,
 	}.Build()
 	File_qcommit_internal_replication_proto = out.File

@@ -30,7 +30,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/goruntime"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/security"
 	"github.com/qcommit/qcommit/internal/server"
 )
@@ -168,18 +167,6 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	}
 	config.BootClock = bootclock.ReadSystemClock(config.Runtime)
 	config.HasPendingOverwrites = filesystem.HasPendingOverwrites
-	var positionFile *os.File
-	defer func() { closePositionFile(positionFile, errors.Is(err, node.ErrRetired)) }()
-	config.OpenPositionFile = func(nodeID uint64) replication.PositionFile {
-		file, err := openPositionFile(nodeID)
-		if err != nil {
-			options.Logger.Warn("cannot open the position file, so after a crash the node waits for all voters",
-				"error", err)
-			return nil
-		}
-		positionFile = file
-		return file
-	}
 	removeSpoolFiles(options.DataDirectory)
 	serverOptions := server.Options{
 		CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry,

@@ -18,8 +18,9 @@ func TestTimeoutsAreOrdered(t *testing.T) {
 		{PreVoteLifetime + 2*Vote, Election, "requests fail during the first attempt of an election"},
 
 		{3 * TickInterval, RejoinSilence, "two lost queries make a running voter count as silent"},
-		{RejoinSilence + UnverifiedStart, LateVoter, "a cold start omits a voter that waits for the store"},
-		{UnverifiedStart + LateVoter + Election, DeadNode, "a cold start causes repairs"},
+		{RejoinSilence + UnverifiedStart, LateVoter, "restarted voters omit a voter that waits for the store"},
+		{LeaderSilence + Vote, ExclusionSilence, "every election starts an exclusion"},
+		{UnverifiedStart + LateVoter + Election, DeadNode, "a restart of all nodes causes repairs"},
 
 		{WriteQueue + PageLoad + Proposal + Barrier, ServerRequest, "a stalled write ends without its cause"},
 		{WriteQueue + LargeWrite + Proposal, ServerRequest, "a stalled large write ends without its cause"},

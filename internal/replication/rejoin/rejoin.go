@@ -2,17 +2,15 @@
 // back. A disk cannot reveal its own rollback, so after every start:
 //
 //  1. The replica steps no Raft message until every other voter has reported, or until the rest are
-//     silent and a majority have found their witness records in the bucket in agreement with their disks.
-//     A learner on a node that created its identity in this boot needs no such majority. Any other learner
-//     does, but a disk that is proven complete replaces its own record. It never replaces that of a voter,
-//     because only the bucket reveals that the node was revoked, or has moved to a copy of the disk.
+//     silent and a majority have found their position records in the bucket in agreement with their disks.
+//     A learner needs no record of its own, and a new one no such majority.
 //  2. It adopts the highest reported term and does not vote in it.
 //  3. It votes only for logs as new as every reported one, until its own log is. The log of a voter
 //     that falls silent stops counting under the bucket condition of rule 1.
-//  4. Rules 1 and 3 omit a silent voter only if this replica's disk is proven complete, or that voter
-//     is lost. Otherwise it may hold the only copy of an entry that the two have acknowledged.
+//  4. Rules 1 and 3 omit a silent voter only if the Evidence of an Exclusion covers it, that voter is lost, or
+//     this replica is new. Otherwise it may hold the only copy of an entry that the two have acknowledged.
 //     A learner may follow a leader without that voter, but not vote.
-//  5. Without that proof, a voter's first report, or one of a shorter log, outdates the others. Until then that
+//  5. A voter's first report, or one of a shorter log, outdates the others. Until then that
 //     voter may have committed an entry with the lost acknowledgment and a later one, and then lost its own copy.
 //
 // The package has no I/O and no clock, and does not allocate. Package replication runs it, and package
@@ -35,7 +33,7 @@ type Report[N Number] struct {
 	Term N
 	// LogEnd includes the entries that are not synced yet.
 	LogEnd LogEnd[N]
-	// HasCheckedBucket is true once the node, in this boot, has found its witness record in agreement with its disk.
+	// HasCheckedBucket is true once the node, in this boot, has found its position record in agreement with its disk.
 	HasCheckedBucket bool
 }
 
@@ -56,7 +54,7 @@ type Voter[N Number] struct {
 // AddReport records report. It keeps the older log end: entries that were appended since the first
 // report do not depend on what this disk lost, and a shorter log means that the voter's tail is gone.
 //
-// If it returns true and the disk is not proven complete, the caller sets IsOutdated for the other voters, and
+// If it returns true and the replica is not new, the caller sets IsOutdated for the other voters, and
 // ignores the answers to its earlier queries.
 func (v *Voter[N]) AddReport(report Report[N]) (outdatesOthers bool) {
 	outdatesOthers = !v.HasReported || report.LogEnd.IsOlderThan(v.LogEnd)
@@ -71,16 +69,14 @@ func (v *Voter[N]) AddReport(report Report[N]) (outdatesOthers bool) {
 type View[N Number] struct {
 	Own       Report[N]
 	IsLearner bool
-	// IsFirstBoot is true if the node created its identity in this boot, so that no older copy of its disk exists.
-	IsFirstBoot bool
-	// IsDiskComplete is true if the disk is proven to hold every entry that the replica has acknowledged.
-	IsDiskComplete bool
+	// IsNewReplica is true if no earlier boot can have had the replica, so that it has lost nothing.
+	IsNewReplica bool
 	// OtherVoters has every voter except the replica itself.
 	OtherVoters []Voter[N]
 }
 
 // hasVerifiedMajority reports whether this node and a majority of the voters, all in contact, have
-// found their disks in agreement with the bucket. A learner may have a disk proof instead.
+// found their disks in agreement with the bucket. A learner does not need that for its own.
 func (v View[N]) hasVerifiedMajority() bool {
 	voterCount, verifiedCount := 1, 1
 	if v.IsLearner {
@@ -92,12 +88,12 @@ func (v View[N]) hasVerifiedMajority() bool {
 			verifiedCount++
 		}
 	}
-	return (v.Own.HasCheckedBucket || v.IsLearner && v.IsDiskComplete) && verifiedCount > voterCount/2
+	return (v.Own.HasCheckedBucket || v.IsLearner) && verifiedCount > voterCount/2
 }
 
 // MayNeedLog reports whether rule 4 forbids omitting voter.
 func (v View[N]) MayNeedLog(voter Voter[N]) bool {
-	return !v.IsDiskComplete && !v.IsLearner && !voter.IsLost && !voter.IsCovered
+	return !v.IsNewReplica && !v.IsLearner && !voter.IsLost && !voter.IsCovered
 }
 
 // lacksCurrentReport applies rule 5.
@@ -147,7 +143,7 @@ func (c *Check[N]) TryPass(view View[N]) bool {
 	if !c.isPending {
 		return false
 	}
-	mayOmitSilentVoters := view.hasVerifiedMajority() || view.IsLearner && view.IsFirstBoot
+	mayOmitSilentVoters := view.hasVerifiedMajority() || view.IsLearner && view.IsNewReplica
 	term, highestIndex := view.Own.Term, view.Own.LogEnd.Index
 	for _, voter := range view.OtherVoters {
 		isOmitted := mayOmitSilentVoters && voter.IsSilent && !view.MayNeedLog(voter)

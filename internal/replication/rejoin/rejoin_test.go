@@ -9,7 +9,7 @@ func TestCheckPassesWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
 	kinds := map[rune]Voter[uint64]{
 		'v': {Report: checked, HasReported: true},
 		'u': {HasReported: true},
-		's': {IsSilent: true},
+		's': {IsSilent: true, IsCovered: true},
 		'p': {},
 	}
 	for _, test := range []struct {
@@ -27,7 +27,7 @@ func TestCheckPassesWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
 		{"vs", true, false},
 		{"vvs", true, true},
 	} {
-		view := View[uint64]{Own: checked, IsLearner: test.isLearner, IsDiskComplete: true}
+		view := View[uint64]{Own: checked, IsLearner: test.isLearner}
 		for _, kind := range test.otherVoters {
 			view.OtherVoters = append(view.OtherVoters, kinds[kind])
 		}
@@ -64,20 +64,20 @@ func TestCheckAppliesReportsWithoutAllocating(t *testing.T) {
 	}
 }
 
-func TestOnlyLearnerInFirstBootOmitsSilentVoterWithoutBucket(t *testing.T) {
+func TestOnlyNewLearnerOmitsSilentVoterWithoutBucket(t *testing.T) {
 	for _, view := range []View[uint64]{
-		{}, {IsLearner: true}, {IsFirstBoot: true}, {IsLearner: true, IsFirstBoot: true},
+		{}, {IsLearner: true}, {IsNewReplica: true}, {IsLearner: true, IsNewReplica: true},
 	} {
 		view.OtherVoters = []Voter[uint64]{{HasReported: true}, {HasReported: true}, {IsSilent: true}}
 		var check Check[uint64]
 		check.Start()
-		if expected := view.IsLearner && view.IsFirstBoot; check.TryPass(view) != expected {
+		if expected := view.IsLearner && view.IsNewReplica; check.TryPass(view) != expected {
 			t.Errorf("%+v: TryPass returned %t", view, !expected)
 		}
 	}
 }
 
-func TestLearnerWithoutDiskProofFollowsButDoesNotVoteBesideSilentVoter(t *testing.T) {
+func TestRestartedLearnerFollowsButDoesNotVoteBesideSilentVoter(t *testing.T) {
 	checked := Report[uint64]{HasCheckedBucket: true, LogEnd: LogEnd[uint64]{Term: 1, Index: 5}}
 	verified := Voter[uint64]{Report: checked, HasReported: true}
 	view := View[uint64]{
@@ -94,7 +94,7 @@ func TestLearnerWithoutDiskProofFollowsButDoesNotVoteBesideSilentVoter(t *testin
 	}
 }
 
-// An idle group would never apply the deposed leader's last index, and its node would never regain its disk proof.
+// An idle group would never apply the deposed leader's last index, and its node would check the children of all later splits.
 func TestTailOfDeposedLeaderDoesNotPredateBootOfCurrentLog(t *testing.T) {
 	deposed := Voter[uint64]{Report: Report[uint64]{LogEnd: LogEnd[uint64]{Term: 4, Index: 20}}, HasReported: true}
 	view := View[uint64]{Own: Report[uint64]{Term: 5, LogEnd: LogEnd[uint64]{Term: 5, Index: 11}}}
@@ -107,9 +107,9 @@ func TestTailOfDeposedLeaderDoesNotPredateBootOfCurrentLog(t *testing.T) {
 	}
 }
 
-func TestDiskProofReplacesWitnessRecordOnlyForLearnerBesideVerifiedMajority(t *testing.T) {
+func TestOnlyLearnerBesideVerifiedMajorityNeedsNoPositionRecord(t *testing.T) {
 	verified := Voter[uint64]{Report: Report[uint64]{HasCheckedBucket: true}, HasReported: true}
-	unverified, silent := Voter[uint64]{HasReported: true}, Voter[uint64]{IsSilent: true}
+	unverified, silent := Voter[uint64]{HasReported: true}, Voter[uint64]{IsSilent: true, IsCovered: true}
 	for _, test := range []struct {
 		otherVoters         []Voter[uint64]
 		isLearner, expected bool
@@ -119,7 +119,7 @@ func TestDiskProofReplacesWitnessRecordOnlyForLearnerBesideVerifiedMajority(t *t
 		{[]Voter[uint64]{verified, unverified, silent}, true, false},
 		{[]Voter[uint64]{verified, verified, silent}, true, true},
 	} {
-		view := View[uint64]{IsLearner: test.isLearner, IsDiskComplete: true, OtherVoters: test.otherVoters}
+		view := View[uint64]{IsLearner: test.isLearner, OtherVoters: test.otherVoters}
 		var check Check[uint64]
 		check.Start()
 		if actual := check.TryPass(view); actual != test.expected {

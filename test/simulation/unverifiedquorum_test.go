@@ -12,8 +12,20 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// Nothing is flushed after the snapshots in this file, and the position files match them, so only C reveals
-// that they are old.
+// takeSnapshotsDuringExclusion returns snapshots of A and B that exclude C. The exclusion ends without a tombstone,
+// and nothing is flushed afterwards, so only C reveals that they are old.
+func (s *scenario) takeSnapshotsDuringExclusion() snapshots {
+	s.takeUnwitnessedSnapshots()
+	s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("")} }
+	s.sleep(time.Second)
+	reconnect := s.isolateMachine(s.c)
+	s.requireExclusionRecords(true, s.a, s.b)
+	saved := snapshots{}.takeSnapshots(s.a, s.b)
+	reconnect()
+	s.waitUntil("the return of "+s.c.address, s.checkReplication)
+	s.requireExclusionRecords(false, s.a, s.b)
+	return saved
+}
 
 // commitMarker returns a message of an acknowledged commit.
 func (s *scenario) commitMarker() marker {
@@ -46,8 +58,7 @@ func (s *scenario) requireAbandonedCopies(value marker, expectedCount int) {
 // rollBackTwoDisks returns the function that starts C.
 func (s *scenario) rollBackTwoDisks() (release func()) {
 	s.waitForInitialSplits()
-	saved := s.takeUnwitnessedSnapshots(s.a, s.b)
-	freezePositionFiles(s.a, s.b)
+	saved := s.takeSnapshotsDuringExclusion()
 	for range 10 {
 		s.commitToAllSessions()
 	}
@@ -80,8 +91,7 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 		t.Run(fmt.Sprint("snapshot=", needsSnapshot), func(t *testing.T) {
 			runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 				s.waitForInitialSplits()
-				saved := s.takeUnwitnessedSnapshots(s.a, s.b)
-				freezePositionFiles(s.a, s.b)
+				saved := s.takeSnapshotsDuringExclusion()
 				value := s.commitUnrecordedMarker()
 				release := s.c.holdDown(true)
 				s.startFromSnapshots(saved, getRestartDelay)
@@ -92,7 +102,6 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 				if needsSnapshot {
 					s.requireFlush()
 					s.sleep(30 * time.Second)
-					freezePositionFiles(s.a, s.b)
 					s.loseAllPower()
 					s.commitToAllSessions()
 				}
@@ -110,14 +119,14 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 func TestOldDisksKeepTheirCommitsWhenIsolatedThirdNodeReturns(t *testing.T) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		s.waitForInitialSplits()
-		saved := s.takeUnwitnessedSnapshots(s.a, s.b)
-		freezePositionFiles(s.a, s.b)
+		saved := s.takeSnapshotsDuringExclusion()
 		s.commitToAllSessions()
 		s.sleep(3 * time.Second) // C witnesses the positions of A and B.
 		unblock := s.isolateMachine(s.c)
 		s.isRecovering = true
 		s.a.replaceDisk(saved[s.a])
 		s.b.replaceDisk(saved[s.b])
+		s.sleep(3 * time.Second) // C steps down if it leads, and so appends no attempt of the next commit.
 		value := s.commitUnrecordedMarker()
 		unblock()
 		s.recoverFromThirdDisk()

@@ -3,38 +3,13 @@ package simulation
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 )
-
-// freezePositionFiles gives every later start of the machines their current position file, which is a false proof
-// for a snapshot of this moment. So does the machine that a node has left, for the directory that remains there.
-func freezePositionFiles(machines ...*machine) {
-	for _, m := range machines {
-		m.stalePosition = slices.Clone(m.positionFile.content)
-	}
-}
-
-// requireWaitFor requires that nothing is served, and that B names the command that declares silent lost.
-func (s *scenario) requireWaitFor(silent *machine) {
-	s.requireNoService(30 * time.Second)
-	reason := s.b.getReplica(0).GetStatus().WaitReason
-	if !strings.Contains(reason, fmt.Sprintf("qcommit recover %016x", silent.lastNodeID)) {
-		s.fail("%s waits because %q, expected the command for %s", s.b.address, reason, silent.address)
-	}
-	s.waitForProblemCode("replica_waiting")
-}
 
 // damageLogAt flips a bit of the first occurrence of content in the WAL.
 func (m *machine) damageLogAt(content []byte) {
@@ -65,7 +40,6 @@ func TestLateVoterKeepsCommitThatAnotherDiskHasLost(t *testing.T) {
 				s.waitForInitialSplits()
 				s.selectGroup(0)
 				if test.hasMoved {
-					freezePositionFiles(s.b)
 					s.b.holdDown(false)()
 				}
 				start := func() {}
@@ -89,7 +63,7 @@ func TestLateVoterKeepsCommitThatAnotherDiskHasLost(t *testing.T) {
 				releaseB()
 				releaseC()
 				s.requireNoService(15 * time.Second)
-				s.b.holdDown(false)() // The next boot has a position file that matches the disk.
+				s.b.holdDown(false)()
 				s.requireNoService(15 * time.Second)
 				releaseA()
 				if hasRetired := !s.b.mayRetire; hasRetired && test.isPowerLoss {
@@ -102,99 +76,6 @@ func TestLateVoterKeepsCommitThatAnotherDiskHasLost(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
-	for name, restart := range map[string]func(*scenario){
-		"kill":         func(s *scenario) { s.b.holdDown(false)() },
-		"kill of both": func(s *scenario) { s.crashMachines(false, s.b, s.c) },
-		"shutdown":     func(s *scenario) { s.shutDown(s.b)() },
-		"shutdown and reboot": func(s *scenario) {
-			release := s.shutDown(s.b)
-			s.b.stopProcess(true)
-			release()
-		},
-		"late witness record": func(s *scenario) {
-			key := s.b.getWitnessKey()
-			earlier, _ := s.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
-			release := s.shutDown(s.b)
-			s.b.stopProcess(true)
-			_ = s.store.content.Put(context.Background(), key, earlier) // A store in memory does not fail.
-			release()
-		},
-		"first start after a reboot has no store": func(s *scenario) {
-			release := s.shutDown(s.b)
-			s.b.stopProcess(true)
-			s.store.outageCount++
-			release()
-			s.sleep(5 * time.Second)
-			s.b.holdDown(false)()
-			s.store.outageCount--
-		},
-		"shutdown without the store and reboot": func(s *scenario) {
-			s.store.outageCount++
-			release := s.shutDown(s.b)
-			s.b.stopProcess(true)
-			s.c.holdDown(false)()
-			s.store.outageCount--
-			release()
-		},
-		"two shutdowns in an outage": func(s *scenario) {
-			s.store.outageCount++
-			s.rebootCleanly(s.b)
-			s.shutDown(s.b)()
-			s.store.outageCount--
-		},
-		"reboot and kill in an outage": func(s *scenario) {
-			s.store.outageCount++
-			s.rebootCleanly(s.b)
-			s.b.holdDown(false)()
-			s.store.outageCount--
-		},
-		"reboots before and in an outage": func(s *scenario) {
-			release := s.shutDown(s.b)
-			s.b.stopProcess(true)
-			s.store.outageCount++
-			release()
-			s.sleep(5 * time.Second)
-			s.rebootCleanly(s.b)
-			s.rebootCleanly(s.b)
-			s.store.outageCount--
-		},
-		"kills during the start": func(s *scenario) {
-			for count := range time.Duration(40) {
-				s.b.holdDown(false)()
-				s.sleep(count * s.settings.syncLatency / 2)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, nil, func(s *scenario) {
-				s.loseAllPower()
-				s.commitToAllSessions()
-				s.assignRoles()
-				s.sleep(time.Second)
-				defer s.a.holdDown(true)()
-				for range 3 {
-					s.commitToAllSessions()
-					restart(s)
-				}
-				s.commitToAllSessions()
-			})
-		})
-	}
-}
-
-func TestPowerLossBesideDeadNodeWaitsUntilItIsDeclaredLost(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
-		s.commitToAllSessions()
-		s.c.removePermanently()
-		s.b.holdDown(true)()
-		s.requireWaitFor(s.c)
-		s.startOperator()
-		s.commitToAllSessions()
-		s.addMachine()
-	})
 }
 
 // shutDown stops the node cleanly, and keeps it down until release is called.
@@ -225,6 +106,7 @@ func TestDamagedWitnessRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) 
 		s.assignRoles()
 		s.sleep(5 * time.Second)
 		defer s.a.holdDown(false)()
+		s.sleep(exclusionDelay)
 		s.crashMachines(false, s.b, s.c)
 		s.commitToAllSessions()
 	})
@@ -239,10 +121,9 @@ func TestWitnessRecordAtEndOfDiskIsNoProof(t *testing.T) {
 		s.commitMarker()
 		s.sleep(5 * time.Second)
 		s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("")} }
-		key, backup := s.b.getWitnessKey(), s.b.disk.Clone()
+		backup := s.b.disk.Clone()
 		s.commitMarker()
 		releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
-		s.convertToOldWitnessRecord(key)
 		s.b.disk, s.b.mayRetire, s.store.intercept = backup, true, nil
 		releaseB()
 		releaseC()
@@ -250,24 +131,6 @@ func TestWitnessRecordAtEndOfDiskIsNoProof(t *testing.T) {
 		releaseA()
 		s.readAllSessions()
 	})
-}
-
-// convertToOldWitnessRecord leaves the objects that release 0.3.0 writes.
-func (s *scenario) convertToOldWitnessRecord(key string) {
-	const checksumSize = 8
-	var record rpb.Witness
-	ctx := context.Background()
-	data, err := s.store.content.Get(ctx, key, 0, objstore.WholeObject)
-	if err != nil || record.UnmarshalVT(data[:len(data)-checksumSize]) != nil {
-		s.fail("%s has the content %x and the error %v, expected a witness record", key, data, err)
-	}
-	data, err = (&rpb.Witness{FormatVersion: record.FormatVersion, Position: record.Position}).MarshalVT()
-	data = binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
-	err = errors.Join(err, s.store.content.Put(ctx, key, data),
-		s.store.content.Delete(ctx, []string{key + ".shutdown"}))
-	if err != nil {
-		s.fail("convert %s: %w", key, err)
-	}
 }
 
 // B moves with a copy of its directory and commits with A. Its earlier directory then starts beside C, which has
@@ -278,13 +141,14 @@ func TestStaleDirectoryFormsNoQuorumWithoutStore(t *testing.T) {
 		s.selectGroup(0)
 		s.sleep(5 * time.Second)
 		reconnectC := s.isolateMachine(s.c)
+		s.sleep(exclusionDelay)
 		startB := s.b.holdDown(false)
-		backup, earlierFile := s.b.disk.Clone(), slices.Clone(s.b.positionFile.content)
+		backup := s.b.disk.Clone()
 		startB()
 		s.sleep(15 * time.Second)
 		s.commitMarker()
 		releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
-		s.b.disk, s.b.mayRetire, s.b.positionFile.content = backup, true, earlierFile
+		s.b.disk, s.b.mayRetire = backup, true
 		s.store.outageCount++
 		s.sleep(5 * time.Second)
 		reconnectC()
@@ -292,21 +156,20 @@ func TestStaleDirectoryFormsNoQuorumWithoutStore(t *testing.T) {
 		s.requireNoService(20 * time.Second)
 		s.store.outageCount--
 		releaseA()
+		s.startOperator()
 		s.readAllSessions()
 	})
 }
 
-func TestOldDisksWaitForStoreIfOnePositionFileRevealsThem(t *testing.T) {
+func TestOldDisksWaitForStore(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		saved := s.takeUnwitnessedSnapshots(s.machines...)
 		s.publishChanges()
 		s.sleep(time.Second)
 		s.store.outageCount++
-		survivingFile := s.b.positionFile
 		s.startFromSnapshots(saved, getRestartDelay)
-		s.b.positionFile = survivingFile
 		s.requireNoService(20 * time.Second)
-		s.crashMachines(false, s.machines...) // The next boots have position files that match the disks.
+		s.crashMachines(false, s.machines...)
 		s.requireNoService(20 * time.Second)
 		s.store.outageCount--
 		s.requireNoService(20 * time.Second)
@@ -340,19 +203,15 @@ func TestCopyFromEarlierBootFormsNoQuorum(t *testing.T) {
 				s.store.intercept = func(call storeCall) storeOutcome {
 					return storeOutcome{isFailure: call.isPut("witness/")}
 				}
-				backup, earlierFile := s.b.disk.Clone(), slices.Clone(s.b.positionFile.content)
+				backup := s.b.disk.Clone()
 				startB()
-				if test.isVoterAbsent {
-					s.requireNoService(15 * time.Second)
-				} else {
+				if !test.isVoterAbsent {
 					s.sleep(5 * time.Second)
 					releaseC = s.c.holdDown(false)
-					s.commitMarker()
 				}
+				s.commitMarker()
 				releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
-				if s.b.disk, s.b.mayRetire = backup, true; !test.isShutdown {
-					s.b.positionFile.content = earlierFile
-				}
+				s.b.disk, s.b.mayRetire = backup, true
 				releaseB()
 				releaseC()
 				s.requireNoService(20 * time.Second)

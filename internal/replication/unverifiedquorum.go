@@ -12,9 +12,9 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// In a cold start, a quorum of restarted voters continues without a report from the last voter. No
-// running process has witnessed their disks, so all of them can be snapshots that are newer than the
-// bucket. The absent voter then has the only copy of acknowledged commits. See journal/cold-starts.md.
+// An unverified quorum consists of restarted voters, and continues without a report from the last voter. No running
+// process has observed their disks, so all of them can be snapshots from an exclusion that are newer than the bucket.
+// The absent voter then has the only copy of acknowledged commits. See journal/cold-starts.md.
 //
 //  1. The quorum waits timeouts.LateVoter for that voter, whose log then wins the election.
 //  2. Otherwise it skips termGap terms, so that no entry can be mistaken for one of the lost history.
@@ -22,8 +22,8 @@ import (
 //     keeps the WAL for an operator, as does a node of the quorum whose disk later proves old.
 const (
 	termGap = 1000
-	// maxColdStartCount bounds the cold starts that a checkpoint records.
-	maxColdStartCount = 16
+	// maxUnverifiedQuorumStartCount bounds the starts that a checkpoint records.
+	maxUnverifiedQuorumStartCount = 16
 	// commitRecordDelay is the time without a commit after which a replica stores its commit index.
 	commitRecordDelay = time.Second
 )
@@ -31,8 +31,8 @@ const (
 // ErrDivergedLog is returned by Host.Run when the log may hold the only copy of acknowledged commits.
 var ErrDivergedLog = errors.New("the log may hold acknowledged commits that the cluster lacks")
 
-// coldStarts follows the applied entries of one replica.
-type coldStarts struct {
+// unverifiedQuorumStarts follows the applied entries of one replica.
+type unverifiedQuorumStarts struct {
 	// firstEntries holds the first committed entry after each term gap, in log order.
 	firstEntries []*rpb.EntryPosition
 	appliedTerm  uint64
@@ -40,11 +40,11 @@ type coldStarts struct {
 	commitRecordTime time.Duration
 }
 
-func (c *coldStarts) recordAppliedEntry(entry *raftpb.Entry) {
+func (c *unverifiedQuorumStarts) recordAppliedEntry(entry *raftpb.Entry) {
 	term, count := entry.GetTerm(), len(c.firstEntries)
 	if term >= c.appliedTerm+termGap && (count == 0 || term > c.firstEntries[count-1].Term) {
 		c.firstEntries = append(c.firstEntries, &rpb.EntryPosition{Term: term, Index: entry.GetIndex()})
-		c.firstEntries = slices.Delete(c.firstEntries, 0, max(0, count+1-maxColdStartCount))
+		c.firstEntries = slices.Delete(c.firstEntries, 0, max(0, count+1-maxUnverifiedQuorumStartCount))
 	}
 	c.appliedTerm = term
 }
@@ -52,7 +52,7 @@ func (c *coldStarts) recordAppliedEntry(entry *raftpb.Entry) {
 // recordCommitIndex makes the last commits before an idle period count as committed after a crash.
 // On a full disk, it leaves the reserve to the records that release space.
 func (g *Group) recordCommitIndex() {
-	c := &g.coldStarts
+	c := &g.unverifiedQuorumStarts
 	if c.commitRecordTime != 0 && g.host.now >= c.commitRecordTime && g.host.options.Log.GetWritableBytes() > 0 {
 		c.commitRecordTime = 0
 		g.log.RecordCommitIndex()
@@ -61,16 +61,16 @@ func (g *Group) recordCommitIndex() {
 
 // startWait is the state of rule 1 during a rejoin check.
 type startWait struct {
-	// isCold is true if the first voter to report was not serving either.
-	isCold   bool
-	deadline time.Duration
+	// isQuorumUnverified is true if the first voter to report was not serving either.
+	isQuorumUnverified bool
+	deadline           time.Duration
 }
 
 // checkCommittedEntries stops the host, and returns false, if a leader's message contradicts them.
 func (g *Group) checkCommittedEntries(message *raftpb.Message) bool {
 	isReplication := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgSnap
 	term := message.GetTerm()
-	if !isReplication || term <= g.coldStarts.appliedTerm || term < g.node.BasicStatus().GetTerm() {
+	if !isReplication || term <= g.unverifiedQuorumStarts.appliedTerm || term < g.node.BasicStatus().GetTerm() {
 		return true
 	}
 	commitTerm, commitIndex := g.log.GetLastCommitted()
@@ -88,7 +88,7 @@ func (g *Group) checkCommittedEntries(message *raftpb.Message) bool {
 func listLeaderEntries(message *raftpb.Message) []*rpb.EntryPosition {
 	if message.GetType() == raftpb.MsgSnap {
 		checkpoint, _ := decodeCheckpoint(message.GetSnapshot().GetData()) // Group.restore reports the error.
-		return checkpoint.GetColdStarts()
+		return checkpoint.GetUnverifiedQuorumStarts()
 	}
 	positions := []*rpb.EntryPosition{{Term: message.GetLogTerm(), Index: message.GetIndex()}}
 	for _, entry := range message.GetEntries() {
@@ -99,9 +99,10 @@ func listLeaderEntries(message *raftpb.Message) []*rpb.EntryPosition {
 	return positions
 }
 
-// classifyFailure adds ErrDivergedLog if an old disk has served since a cold start, or else ErrUnflushedWrites.
+// classifyFailure adds ErrDivergedLog if an old disk has served in an unverified quorum,
+// or else ErrUnflushedWrites.
 func (h *Host) classifyFailure(err error) error {
-	if h.hasColdStart && errors.Is(err, ErrOldDisk) {
+	if h.hasUnverifiedQuorumStart && errors.Is(err, ErrOldDisk) {
 		return fmt.Errorf("%w: %w", ErrDivergedLog, err)
 	}
 	buffer, hasBuffer := h.application.(interface{ HasUnflushedWrites() bool })
@@ -111,20 +112,20 @@ func (h *Host) classifyFailure(err error) error {
 	return err
 }
 
-func (c *rejoinCheck) updateStartWait(report *rpb.ReplicaReport) {
+func (c *RejoinCheck) updateStartWait(report *rpb.ReplicaReport) {
 	if report.IsReady {
 		// The last voter may have completed that replica's check, and then its own report is imminent.
 		c.startWait.deadline = min(c.startWait.deadline, c.host.Now()+timeouts.RejoinSilence)
 	} else if len(c.reports) == 0 {
-		c.startWait = startWait{isCold: true, deadline: c.host.Now() + timeouts.LateVoter}
+		c.startWait = startWait{isQuorumUnverified: true, deadline: c.host.Now() + timeouts.LateVoter}
 	}
 }
 
 // chooseStartTerm returns the term that the replica enters when its check has passed.
-func (c *rejoinCheck) chooseStartTerm() (term uint64, isColdStart bool) {
+func (c *RejoinCheck) chooseStartTerm() (term uint64, isUnverifiedQuorumStart bool) {
 	view := c.buildView()
 	for _, voter := range view.OtherVoters {
-		if !voter.HasReported && c.startWait.isCold && !view.IsLearner {
+		if !voter.HasReported && c.startWait.isQuorumUnverified && !view.IsLearner {
 			return c.AdoptedTerm() + termGap, true
 		}
 	}
