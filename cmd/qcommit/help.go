@@ -13,7 +13,7 @@ var commandGroups = []struct {
 }{
 	{"Use sessions:", []string{"commit", "read", "watch", "stat", "list", "delete"}},
 	{"Operate a cluster:", []string{
-		"node", "init", "credentials", "status", "settings", "flush", "split", "decommission",
+		"node", "init", "credentials", "status", "settings", "flush", "split", "decommission", "upgrade",
 	}},
 	{"Move, protect and recover data:", []string{"import", "export", "backup", "verify", "recover", "extract"}},
 	{"Develop and evaluate:", []string{"demo", "dev", "bench", "fakestore"}},

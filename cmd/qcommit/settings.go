@@ -39,7 +39,7 @@ func newSettingsCommand() *cobra.Command {
 		Short: "Show or change the cluster's retention, erase deadline, deduplication window and disk limits",
 		Args:  withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, _, err := fetchSettings(command.Context(), &flags.connectionFlags)
+			settings, err := fetchSettings(command.Context(), &flags.connectionFlags)
 			if err != nil {
 				return err
 			}
@@ -63,18 +63,18 @@ func newSettingsCommand() *cobra.Command {
 	return command
 }
 
-func fetchSettings(ctx context.Context, flags *connectionFlags) (*pb.ClusterSettings, []*pb.NodeStatus, error) {
+func fetchSettings(ctx context.Context, flags *connectionFlags) (*pb.ClusterSettings, error) {
 	ctx, cancel := context.WithTimeout(ctx, flags.requestTimeout)
 	defer cancel()
 	cluster, err := callAdmin(ctx, flags, pb.AdminClient.GetStatus, &pb.GetStatusRequest{})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if cluster.Settings == nil {
-		return nil, nil, errors.New("the cluster has no settings yet; it adopts the nodes' flags at qcommit init, " +
+		return nil, errors.New("the cluster has no settings yet; it adopts the nodes' flags at qcommit init, " +
 			"or during an upgrade once most nodes and the controller leader run this version")
 	}
-	return cluster.Settings, cluster.Nodes, nil
+	return cluster.Settings, nil
 }
 
 // formatSettings returns settings as one line.

@@ -89,15 +89,12 @@ func (f *settingsSetFlags) applyFlags(current *pb.ClusterSettings) (*pb.ClusterS
 }
 
 func (f *settingsSetFlags) changeSettings(command *cobra.Command) error {
-	current, nodes, err := fetchSettings(command.Context(), &f.connectionFlags)
+	current, err := fetchSettings(command.Context(), &f.connectionFlags)
 	if err != nil {
 		return err
 	}
 	next, err := f.applyFlags(current)
 	if err != nil {
-		return err
-	}
-	if err := checkLimitSupport(nodes, current, next); err != nil {
 		return err
 	}
 	result := map[string]any{"settings": messagetext.ConvertProtobuf(next), "dry_run": f.isDryRun}
@@ -127,21 +124,6 @@ func (f *settingsSetFlags) changeSettings(command *cobra.Command) error {
 		return err
 	}
 	return f.printResult(command, result, "revision %d: %s", next.Revision, formatSettings(next))
-}
-
-// checkLimitSupport refuses a change of limits that one of nodes would ignore. The cluster does not check this if both
-// the called node and the controller leader run release 0.3.0 or earlier.
-func checkLimitSupport(nodes []*pb.NodeStatus, current, next *pb.ClusterSettings) error {
-	if current.BufferLimitBytes == next.BufferLimitBytes && current.IndexLimitBytes == next.IndexLimitBytes {
-		return nil
-	}
-	for _, node := range nodes {
-		if strings.HasPrefix(node.Version, "0.2.") {
-			return fmt.Errorf("this change is refused until every node has version 0.3.0 or later; "+
-				"upgrade or decommission %s", node.Address)
-		}
-	}
-	return nil
 }
 
 // sendChange distinguishes a refusal from a call that ended after the node may have received it.

@@ -41,21 +41,3 @@ func TestSettingsSetReportsAnUnknownOutcome(t *testing.T) {
 		}
 	}
 }
-
-func TestSettingsSetSendsNoLimitThatANodeIgnores(t *testing.T) {
-	for _, testCase := range []struct{ version, flag, expectedError string }{
-		{"0.2.0-dev+51fb73e", "--buffer-limit=64MiB", "upgrade or decommission second"},
-		{"0.2.0-dev", "--index-limit=1GiB", "upgrade or decommission second"},
-		{"0.2.0-dev", "--dedup-window=2m", "injected failure"},
-		{"0.3.0", "--buffer-limit=64MiB", "injected failure"},
-		{"", "--buffer-limit=64MiB", "injected failure"},
-	} {
-		admin := failingSettingsAdmin{code: codes.Aborted, nodes: []*pb.NodeStatus{
-			{Address: "first", Version: "0.3.0"}, {Address: "second", Version: testCase.version},
-		}}
-		err := runWithAdminServer(t, admin, "settings", "set", testCase.flag)
-		if err == nil || !strings.Contains(err.Error(), testCase.expectedError) {
-			t.Errorf("error for %+v = %v", testCase, err)
-		}
-	}
-}

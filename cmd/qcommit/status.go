@@ -94,6 +94,9 @@ func printSummary(output io.Writer, cluster *pb.ClusterStatus, view statusview.V
 		cmp.Or(cluster.ClusterId, "not initialized"),
 		view.LiveNodeCount, len(view.Nodes), view.LedPartitionCount, len(view.Partitions), leaderTerm)
 	fmt.Fprintf(output, "Version     %s\n", view.Versions)
+	if view.Format != "" {
+		fmt.Fprintf(output, "Format      %s\n", view.Format)
+	}
 	fmt.Fprintf(output, "Controller  %s, map version %d\n",
 		cmp.Or(cluster.Controller.GetLeaderAddress(), "no "+leaderTerm), cluster.Controller.GetMapVersion())
 	fmt.Fprintf(output, "Settings    %s\n", formatSettings(cluster.Settings))

@@ -60,6 +60,15 @@ func (s *adminServer) Recover(ctx context.Context, request *pb.RecoverRequest) (
 	return s.agent.Recover(ctx, request)
 }
 
+func (s *adminServer) FinalizeUpgrade(
+	ctx context.Context, request *pb.FinalizeUpgradeRequest,
+) (*pb.FinalizeUpgradeResponse, error) {
+	return s.agent.upgrader.FinalizeUpgrade(ctx, request)
+}
+
+// Upgrader returns the part of the agent that handles format versions.
+func (a *Agent) Upgrader() *Upgrader { return a.upgrader }
+
 // requireMap returns the node's map, or an error if it has none.
 func (a *Agent) requireMap() (*clustermap.Map, error) {
 	if !a.HasMap() {

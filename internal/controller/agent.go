@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller/bootstrap"
 	"github.com/qcommit/qcommit/internal/controller/channel"
@@ -99,8 +100,8 @@ type AgentOptions struct {
 	DescribeProcess func() *controllerpb.ProcessReport
 	// DeadNodeTimeout is the silence after which a node's replicas move.
 	DeadNodeTimeout time.Duration
-	// MaxBucketFormatVersion, unless 0, replaces the version that the node reports.
-	MaxBucketFormatVersion uint32
+	// Formats follows the format versions of the cluster map.
+	Formats *clusterformat.Gate
 	// FlushInterval decides when the status reports a delay as a problem.
 	FlushInterval time.Duration
 
@@ -128,6 +129,7 @@ type Agent struct {
 	ownership *ownership.Monitor
 	joiner    *bootstrap.Joiner
 	recoverer *bootstrap.Recoverer
+	upgrader  *Upgrader
 	// signal wakes the agent's task.
 	signal sched.Signal
 
@@ -249,6 +251,7 @@ func (a *Agent) getTimeUntilStep() time.Duration {
 func (a *Agent) takeStep(ctx context.Context) {
 	a.lastStep = a.options.Runtime.Elapsed()
 	a.followSettings()
+	a.upgrader.followMap()
 	if a.exchangeWithGroups(ctx) != nil || a.clusterID.Load() == 0 {
 		return
 	}
@@ -282,7 +285,7 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.handleCompareLog(ctx, tasks, message)
 		case *controllerpb.ControlMessage_AbandonmentStep:
 			a.handleAbandonmentStep(ctx, tasks, message)
-		case *controllerpb.ControlMessage_ForceGroups, *controllerpb.ControlMessage_ForceMembership:
+		case *controllerpb.ControlMessage_ForceGroups:
 			a.handleForceGroups(message)
 		default:
 			a.handleLeaderRequest(message)

@@ -61,8 +61,7 @@ func (a *Agent) loadBucketState() {
 	}
 }
 
-// followBucketState applies the state in a reply of the controller leader. A leader of release 0.3 reports none,
-// which leaves the decision to each partition.
+// followBucketState applies the state in a reply of the controller leader.
 func (a *Agent) followBucketState(reply *controllerpb.ReportReply) {
 	if reply.HintEpoch != 0 {
 		a.options.Partitions.SetClusterManifestKey(reply.LastManifestKey)
@@ -70,7 +69,7 @@ func (a *Agent) followBucketState(reply *controllerpb.ReportReply) {
 	switch {
 	case reply.BucketState == controllerpb.BucketState_BUCKET_OUTDATED:
 		a.recordBucketState(true)
-	case reply.HintEpoch != 0 && reply.BucketState != controllerpb.BucketState_BUCKET_UNCHECKED &&
+	case reply.BucketState == controllerpb.BucketState_BUCKET_CURRENT &&
 		a.options.Guard.HasComparedStores(): // Otherwise the reply may describe another store than this node's.
 		a.recordBucketState(false)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
@@ -53,6 +54,8 @@ type machine struct {
 	handlers [transport.ChannelCount]transport.Handler
 	// retentionFlag, unless 0, is the --retention of the next start.
 	retentionFlag time.Duration
+	// supportedVersion, unless 0, is the format version of the binary of the next start.
+	supportedVersion clusterformat.Version
 	// editMessage, unless nil, changes a copy of each control message that the machine sends.
 	editMessage func(*controllerpb.ControlMessage)
 	// exitError is the result of the last node that stopped by itself.
@@ -117,6 +120,7 @@ func (m *machine) start() {
 	settings.SegmentSize = 256 << 10
 	settings.MemoryCacheSize = 16 << 20
 	settings.DiskCacheSize = 0
+	settings.SupportedFormatVersion = m.supportedVersion
 	if m.retentionFlag != 0 {
 		settings.Retention, settings.ExplicitFlagNames = m.retentionFlag, []string{"retention"}
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
@@ -31,6 +32,7 @@ type leaderEnvironment struct {
 	logger          *slog.Logger
 	metrics         *metrics
 	endpoint        *channel.Endpoint
+	formats         *clusterformat.Gate
 	address         string
 	deadNodeTimeout time.Duration
 	// postToLoop runs a callback on the event loop.
@@ -177,7 +179,7 @@ func (l *leader) takeStep() {
 	l.completeJoins(draft, now)
 	l.updateHints()
 	l.reconcileSettings(draft)
-	l.raiseBucketFormat(draft)
+	draft.AdvanceFormatVersion(l.observations)
 	l.serveRequests(draft, now)
 	l.updateSlowNodes(draft, now)
 	l.redirectStalledMoves(draft, now)

@@ -42,7 +42,7 @@ func (a *Agent) createParts() {
 	a.endpoint = channel.NewEndpoint(channel.Options{
 		Runtime: options.Runtime, Network: options.Network, Logger: options.Logger,
 		NodeID: a.nodeID, Address: options.Address, GetClusterID: a.clusterID.Load,
-		InboxSignal: a.signal, OnFenceNotice: options.Guard.HandleNotice,
+		Formats: options.Formats, InboxSignal: a.signal, OnFenceNotice: options.Guard.HandleNotice,
 		OnForeignRequest: func(address string, clusterID uint64) { a.ownership.NotifyIfReplaced(address, clusterID) },
 	})
 	a.ownership = ownership.NewMonitor(options.Guard, a.endpoint, ownership.MonitorOptions{
@@ -56,12 +56,15 @@ func (a *Agent) createParts() {
 	}
 	a.joiner = bootstrap.NewJoiner(bootstrap.JoinerOptions{
 		LocalNode: node, Host: options.Host, Ownership: a.ownership, Seeds: options.Seeds, OnJoined: a.handleJoin,
+		Formats: options.Formats,
 	})
 	a.Initializer = bootstrap.NewInitializer(bootstrap.InitializerOptions{
 		LocalNode: node, Ownership: a.ownership, Store: options.Store, ReadSettings: a.readInitialSettings,
 	})
 	a.recoverer = &bootstrap.Recoverer{LocalNode: node, Cluster: recoveredCluster{a}, Ownership: a.ownership}
+	a.upgrader = &Upgrader{formats: options.Formats, host: options.Host, endpoint: a.endpoint, agent: a}
 	a.leaderEnvironment = &leaderEnvironment{
+		formats: options.Formats,
 		runtime: options.Runtime, logger: options.Logger, metrics: a.metrics, endpoint: a.endpoint,
 		address: options.Address, deadNodeTimeout: options.DeadNodeTimeout, postToLoop: options.Host.Post,
 		getClusterID: a.clusterID.Load, loadBucketSettings: a.settingsUploader.bucketSettings.Load, agent: a,

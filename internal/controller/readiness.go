@@ -11,6 +11,8 @@ import (
 	"github.com/qcommit/qcommit/internal/replication"
 )
 
+var errJoining = errors.New("the node is new, and waits until every partition has three live replicas")
+
 // CheckMembership returns nil if the node belongs to a cluster, and the rebuild that it may be part of
 // has ended.
 func (a *Agent) CheckMembership() error {
@@ -26,7 +28,6 @@ func (a *Agent) CheckMembership() error {
 		return errors.New("the node of this data directory has left the cluster, and a new one is about to join")
 	case clustermap.HasLeft(record):
 		return nil
-	// A controller of a release without the joining state reveals only a former identity at the same address.
 	case record.IsJoining || a.HasFormerIdentity():
 		return errJoining
 	}

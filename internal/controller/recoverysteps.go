@@ -44,11 +44,6 @@ func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, reques
 // handleForceGroups answers once the forced memberships are durable.
 func (a *Agent) handleForceGroups(request *message) {
 	host, loss := a.options.Host, request.GetForceGroups()
-	if loss == nil {
-		a.endpoint.Respond(request, channel.NewErrorResponse(codes.FailedPrecondition,
-			"node %s runs an older release; pass --endpoints %s", request.FromAddress, a.options.Address))
-		return
-	}
 	host.Post(func() {
 		for _, nodeID := range loss.NodeIds {
 			host.MarkNodeRemoved(nodeID)

@@ -36,7 +36,7 @@ func (t *lagTimer) addLagDurations(reports []*controllerpb.GroupReport, now time
 	}
 }
 
-// getReportedLag returns 0 if leader is nil, runs release 0.3 or does not list nodeID.
+// getReportedLag returns 0 if leader is nil or does not list nodeID.
 func getReportedLag(leader *controllerpb.GroupReport, nodeID uint64) time.Duration {
 	index := slices.Index(leader.GetLaggingNodeIds(), nodeID)
 	if index < 0 || index >= len(leader.LagDurationsMs) {
@@ -49,11 +49,6 @@ func getReportedLag(leader *controllerpb.GroupReport, nodeID uint64) time.Durati
 // replica reaches two report intervals.
 func getLagTimeout(intervals agentIntervals) time.Duration {
 	return intervals.getUnreachableTimeout() + 2*intervals.getReportInterval()
-}
-
-// getAppliedIndex falls back to the end of the log for release 0.3, which reports only that.
-func getAppliedIndex(replica *controllerpb.GroupReport) uint64 {
-	return cmp.Or(replica.GetAppliedIndex(), replica.GetLastIndex())
 }
 
 // trackReplicaLag finds the members that have not shown within timeout that they follow their group.
@@ -75,7 +70,7 @@ func (o *observations) trackReplicaLag(clusterMap *clustermap.Map, now, timeout 
 			isFollowing := replica.GetLeaderNodeId() != 0 &&
 				!slices.Contains(o.GetLeaderReport(group).GetLaggingNodeIds(), member.NodeId)
 			// A recovery can lower groupIndex.
-			hasReachedTarget := getAppliedIndex(replica) >= min(progress.targetIndex, groupIndex)
+			hasReachedTarget := replica.GetAppliedIndex() >= min(progress.targetIndex, groupIndex)
 			if isFollowing && hasReachedTarget {
 				progress.currentTime = progress.targetTime
 			}

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -67,7 +66,9 @@ func (a *Agent) newReportMessage() *message {
 		Utilization: a.local.utilization.value, Disk: a.local.disk,
 		LastManifestKey:        a.options.Partitions.GetLastManifestKey(),
 		IsStoreUnconfirmed:     !a.options.Guard.IsStoreConfirmed(),
-		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, clustermap.MaxFormatVersion),
+		SupportedFormatVersion: uint32(a.options.Formats.GetSupportedVersion()),
+		PreparedFormatVersion:  uint32(a.options.Formats.GetPreparedVersion()),
+		ActiveFormatVersion:    uint32(a.options.Formats.GetActiveVersion()),
 	})
 	return &message{Content: &controllerpb.ControlMessage_Report{Report: report}}
 }

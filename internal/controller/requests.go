@@ -61,6 +61,8 @@ func (l *leader) serveRequests(draft *clustermap.Draft, now time.Duration) {
 			response = l.serveSplit(draft, content.Split)
 		case *controllerpb.ControlMessage_RecordLoss:
 			response = l.serveLoss(draft, content.RecordLoss)
+		case *controllerpb.ControlMessage_FinalizeUpgrade:
+			response = l.serveFinalization(draft, content.FinalizeUpgrade)
 		default:
 			response = channel.NewErrorResponse(codes.Unimplemented, "node %s does not support this request", l.address)
 		}

@@ -64,12 +64,6 @@ func (a *Agent) ChangeSettings(ctx context.Context, request *pb.ChangeSettingsRe
 	if err := clustersettings.FromProto(request.GetSettings()).Validate(); err != nil {
 		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
 	}
-	// A leader of release 0.3.0 or earlier omits this check.
-	if clusterMap := a.getMap(); clusterMap.GetGroup(GroupID) != nil {
-		if err := checkSettingsSupport(clusterMap, nil, request.Settings); err != nil {
-			return nil, grpcstatus.Error(codes.FailedPrecondition, err.Error())
-		}
-	}
 	content := &controllerpb.ControlMessage_ChangeSettings{ChangeSettings: request}
 	response, err := a.callLeader(ctx, &message{Content: content}, timeouts.SettingsChange)
 	if grpcstatus.Code(err) == codes.Unavailable && proto.Equal(a.getMap().GetSettings(), request.Settings) {
@@ -115,7 +109,6 @@ func (l *leader) serveSettingsChange(draft *clustermap.Draft, request *pb.Change
 	committed, requested := l.clusterMap.GetSettings(), request.GetSettings()
 	oldRetention := clustersettings.FromProto(committed).Retention
 	newRetention := clustersettings.FromProto(requested).Retention
-	supportError := checkSettingsSupport(l.clusterMap, l.observations.reports, requested)
 	switch {
 	case committed == nil || !proto.Equal(draft.GetSettings(), committed):
 	case proto.Equal(committed, requested):
@@ -131,8 +124,6 @@ func (l *leader) serveSettingsChange(draft *clustermap.Draft, request *pb.Change
 		return channel.NewErrorResponse(codes.Aborted,
 			"settings.revision is %d, expected %d; another change came first, and this one had no effect",
 			requested.GetRevision(), committed.Revision+1)
-	case supportError != nil:
-		return channel.NewErrorResponse(codes.FailedPrecondition, "%v", supportError)
 	case mayOmitLimits(committed, requested) && !request.IsLimitRemovalConfirmed:
 		return channel.NewErrorResponse(codes.FailedPrecondition,
 			"this change would also remove the buffer limit and the index limit, and is_limit_removal_confirmed is "+
@@ -182,8 +173,7 @@ func (l *leader) reconcileSettings(draft *clustermap.Draft) {
 	}
 }
 
-// chooseInitialSettings returns nil until enough nodes have reported their flags. A node of a release
-// without cluster settings reports none.
+// chooseInitialSettings returns nil until enough nodes have reported their flags.
 func (l *leader) chooseInitialSettings(draft *clustermap.Draft) *pb.ClusterSettings {
 	var reported []clustersettings.Values
 	nodeCount := 0

@@ -97,7 +97,7 @@ func (a *Agent) newStatusInput(clusterMap *clustermap.Map, observed *observation
 		Now:           observed.getClusterTime(a.options.Runtime.Now(), a.getUnreachableTimeout()),
 		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.Settings.Get().EraseDeadline,
 		Settings: a.options.Settings.GetRecord(), LaggingReplicas: observed.laggingReplicas,
-		OverdueNodes: observed.overdueNodes,
+		OverdueNodes: observed.overdueNodes, RefusedPeers: a.options.Formats.ListRefusals(),
 	}
 }
 

@@ -1,75 +1,21 @@
 package controller_test
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
-	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// reportFormatVersion makes the other nodes take m for an older release.
-func (m *machine) reportFormatVersion(version uint32) {
-	m.editMessage = func(message *controllerpb.ControlMessage) {
-		if report := message.GetReport(); report != nil {
-			report.MaxBucketFormatVersion = version
-		}
-	}
-}
-
-// runMixedCluster initializes a cluster with one node that reports version, and that does not lead the controller.
-func runMixedCluster(t *testing.T, version uint32, test func(c *testCluster, old *machine)) {
-	runCluster(t, 3, func(c *testCluster) {
-		for _, m := range c.machines {
-			m.reportFormatVersion(version)
-		}
-		if _, err := c.initialize(false); err != nil {
-			c.Fatal(err)
-		}
-		old := c.findControllerFollower()
-		for _, m := range c.machines {
-			if m != old {
-				m.editMessage = nil
-			}
-		}
-		c.sleep(3 * time.Second)
-		test(c, old)
-	})
-}
-
 func (c *testCluster) findControllerFollower() *machine {
 	address := c.waitUntilSettled(len(c.machines)).Controller.LeaderAddress
 	return c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.address != address })]
-}
-
-func TestSettingsChangeWaitsForTheUpgradeOfEveryNode(t *testing.T) {
-	runMixedCluster(t, 0, func(c *testCluster, old *machine) {
-		_, err := c.getAgent().ChangeSettings(c.ctx, newRetentionChange(2, time.Hour))
-		c.expectError(err, "until every node has version 0.2")
-		old.editMessage = nil
-		c.sleep(5 * time.Second)
-		c.changeRetention(2, time.Hour)
-
-		old.reportFormatVersion(0)
-		c.waitForStatus("node_outdated", time.Minute, func(status *pb.ClusterStatus) bool {
-			return slices.Equal(getProblemCodes(status), []string{"node_outdated"})
-		})
-		_, err = c.getAgent().ChangeSettings(c.ctx, newRetentionChange(3, 0))
-		c.expectError(err, "upgrade or decommission "+old.address)
-	})
-}
-
-func TestOnlyLimitsAreRefusedBesideRelease02(t *testing.T) {
-	runMixedCluster(t, 2, func(c *testCluster, _ *machine) {
-		request := newRetentionChange(2, time.Hour)
-		request.Settings.IndexLimitBytes = 1 << 30
-		_, err := c.getAgent().ChangeSettings(c.ctx, request)
-		c.expectError(err, "until every node has version 0.3.0")
-		c.changeRetention(2, time.Hour)
-	})
 }
 
 func TestChangeOfADurationRemovesLimitsOnlyWithConfirmation(t *testing.T) {
@@ -103,43 +49,163 @@ func TestChangeOfADurationRemovesLimitsOnlyWithConfirmation(t *testing.T) {
 	})
 }
 
-func TestLegacyJoinWaitsUntilEveryVoterAnswers(t *testing.T) {
-	runMixedCluster(t, 0, func(c *testCluster, old *machine) {
-		old.kill()
-		if err := new(controller.LegacyJoin).CheckProgress(c.ctx, c.getAgent()); err != nil {
-			c.Fatalf("the check of a voter failed: %v", err)
+// runPreviousRelease initializes a cluster whose nodes support only clusterformat.Oldest.
+func runPreviousRelease(t *testing.T, test func(c *testCluster)) {
+	runCluster(t, 3, func(c *testCluster) {
+		for _, m := range c.machines {
+			m.restartWithVersion(clusterformat.Oldest)
 		}
-		c.addMachines(1)
-		agent, join := c.machines[3].node.Agent(), new(controller.LegacyJoin)
-		for !agent.MayHaveFirstReleaseNode() {
-			c.sleep(100 * time.Millisecond)
+		if _, err := c.initialize(false); err != nil {
+			c.Fatal(err)
 		}
-		c.expectError(join.CheckProgress(c.ctx, agent), "three live replicas")
-		c.waitForStatus("the end of the join", 3*time.Minute, func(*pb.ClusterStatus) bool {
-			return join.CheckProgress(c.ctx, agent) == nil
+		c.waitUntilSettled(3)
+		test(c)
+	})
+}
+
+func (m *machine) restartWithVersion(version clusterformat.Version) {
+	if m.node != nil {
+		m.kill()
+	}
+	m.supportedVersion = version
+	m.start()
+}
+
+func (c *testCluster) restartInTurn(version clusterformat.Version, machines ...*machine) {
+	for _, m := range machines {
+		m.restartWithVersion(version)
+		c.sleep(5 * time.Second)
+		c.waitUntilSettled(len(c.machines))
+	}
+}
+
+func (c *testCluster) finalizeUpgrade(isDryRun bool) error {
+	_, err := c.getAgent().Upgrader().FinalizeUpgrade(c.ctx, &pb.FinalizeUpgradeRequest{DryRun: isDryRun})
+	return err
+}
+
+func (c *testCluster) expectFormatVersion(expected clusterformat.Version) {
+	c.Helper()
+	c.sleep(10 * time.Second)
+	if actual := c.getStatus().FormatVersion; actual != uint32(expected) {
+		c.Fatalf("the format version is %d, expected %d", actual, expected)
+	}
+}
+
+func (c *testCluster) expectOutdatedNode(m *machine) {
+	c.waitForStatus("node_outdated", time.Minute, func(status *pb.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Problems, func(problem *pb.Problem) bool {
+			return problem.Code == "node_outdated" && strings.Contains(problem.Message, m.address)
 		})
-		for _, partition := range c.getStatus().Partitions {
-			if slices.Contains(partition.Addresses, old.address) {
-				c.Errorf("partition %v still has the stopped node %s", partition, old.address)
+	})
+}
+
+func TestUpgradeCanBeRolledBackUntilItIsFinalized(t *testing.T) {
+	runPreviousRelease(t, func(c *testCluster) {
+		c.restartInTurn(clusterformat.Newest, c.machines...)
+		if err := c.finalizeUpgrade(true); err != nil {
+			c.Fatal(err)
+		}
+		c.expectFormatVersion(clusterformat.Oldest)
+		c.restartInTurn(clusterformat.Oldest, c.machines...)
+		c.restartInTurn(clusterformat.Newest, c.machines...)
+		if err := cmp.Or(c.finalizeUpgrade(false), c.finalizeUpgrade(false)); err != nil {
+			c.Fatal(err)
+		}
+		for _, m := range c.machines {
+			m.kill()
+		}
+		for _, m := range c.machines {
+			m.expectedRefusal = clusterformat.ErrFinalizedDisk
+			m.restartWithVersion(clusterformat.Oldest)
+			c.expectError(m.exitError, "an upgrade was finalized")
+			m.restartWithVersion(clusterformat.Newest)
+		}
+		c.expectFormatVersion(clusterformat.Newest)
+	})
+}
+
+func TestFinalizationRefusesOldAndSilentNodes(t *testing.T) {
+	runPreviousRelease(t, func(c *testCluster) {
+		c.restartInTurn(clusterformat.Newest, c.machines...)
+		follower := c.findControllerFollower()
+		c.restartInTurn(clusterformat.Oldest, follower)
+		for _, isDryRun := range []bool{true, false} {
+			c.expectError(c.finalizeUpgrade(isDryRun), follower.address+" supports format version 4, expected 5")
+		}
+		c.restartInTurn(clusterformat.Newest, follower)
+		follower.kill()
+		c.sleep(5 * time.Second)
+		c.expectError(c.finalizeUpgrade(false), "nothing was changed, because node "+follower.address+" does not report")
+		c.restartInTurn(clusterformat.Oldest, follower)
+		c.restartInTurn(clusterformat.Oldest, c.machines...)
+		c.expectFormatVersion(clusterformat.Oldest)
+	})
+}
+
+// The follower's last report before its rollback has started the finalization.
+func TestFormatVersionIsActiveOnlyOnceEveryDiskIsPrepared(t *testing.T) {
+	runPreviousRelease(t, func(c *testCluster) {
+		c.restartInTurn(clusterformat.Newest, c.machines...)
+		follower := c.findControllerFollower()
+		follower.editMessage = func(message *controllerpb.ControlMessage) {
+			if report := message.GetReport(); report != nil {
+				report.SupportedFormatVersion = uint32(clusterformat.Newest)
 			}
+		}
+		c.restartInTurn(clusterformat.Oldest, follower)
+		c.expectError(c.finalizeUpgrade(false), "did not complete the request")
+		follower.editMessage = nil
+		c.expectFormatVersion(clusterformat.Oldest)
+		c.expectOutdatedNode(follower)
+		c.expectError(c.finalizeUpgrade(false), "has started and cannot be undone")
+		c.restartInTurn(clusterformat.Newest, follower)
+		c.expectFormatVersion(clusterformat.Newest)
+	})
+}
+
+func TestNewClusterIsFinalizedAndRefusesPreviousRelease(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		c.expectFormatVersion(clusterformat.Newest)
+		c.addMachines(2)
+		c.machines[4].restartWithVersion(clusterformat.Oldest)
+		// Release 0.4.0 does not check the cluster's version before it joins.
+		c.machines[3].editMessage = func(message *controllerpb.ControlMessage) {
+			message.SupportedFormatVersion = 0
+			if report := message.GetReport(); report != nil {
+				report.SupportedFormatVersion = uint32(clusterformat.Oldest)
+			}
+		}
+		c.expectOutdatedNode(c.machines[3])
+		c.sleep(time.Minute)
+		if nodeCount := len(c.getStatus().Nodes); nodeCount != 3 {
+			c.Errorf("the cluster has %d nodes, expected 3", nodeCount)
 		}
 	})
 }
 
-func TestNewNodeIsNotReadyUnderAControllerThatSetsNoJoiningState(t *testing.T) {
-	runMixedCluster(t, 0, func(c *testCluster, old *machine) {
-		old.kill()
-		for _, m := range c.machines {
-			m.editMessage = func(message *controllerpb.ControlMessage) {
-				for _, record := range message.GetReportReply().GetUpdate().GetNodes() {
-					record.IsJoining = false
-				}
-			}
+const upgradePath = "upgrade every node to 0.4.0 first"
+
+func TestReleaseBeforeTheOldestIsRefused(t *testing.T) {
+	runPreviousRelease(t, func(c *testCluster) {
+		old := c.machines[2]
+		old.restartWithVersion(clusterformat.Oldest - 1)
+		c.expectOutdatedNode(old)
+		upgrader := c.machines[0].node.Agent().Upgrader()
+		c.expectError(upgrader.CheckPeer(c.ctx, old.address), upgradePath)
+		if err := upgrader.CheckPeer(c.ctx, c.machines[1].address); err != nil {
+			c.Error(err)
 		}
-		c.addMachines(1)
-		added := c.machines[3].node
-		c.sleep(10 * time.Second)
-		c.expectError(added.GetReadiness(), "three live replicas")
-		c.waitForStatus("readiness", 3*time.Minute, func(*pb.ClusterStatus) bool { return added.GetReadiness() == nil })
+		c.machines[1].kill()
+		c.sleep(20 * time.Second)
+		c.expectError(c.machines[0].node.GetReadiness(), upgradePath)
+	})
+}
+
+func TestInitRefusesReleaseBeforeTheOldest(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.machines[2].restartWithVersion(clusterformat.Oldest - 1)
+		_, err := c.initialize(false)
+		c.expectError(err, upgradePath)
 	})
 }

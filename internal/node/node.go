@@ -207,6 +207,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: n.describeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
+		Formats: n.formats,
 		GetCacheErasedUntil: func() time.Duration {
 			return min(n.diskCache.GetErasedUntil(), n.trees.GetErasedUntil())
 		},

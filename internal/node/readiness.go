@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -35,8 +34,6 @@ type readiness struct {
 	// expiresAt is the monotonic time until which the node is ready.
 	expiresAt atomic.Int64
 	lastError atomic.Pointer[error]
-	// legacyJoin belongs to monitorReadiness.
-	legacyJoin controller.LegacyJoin
 }
 
 // GetReadiness returns why the node is not ready, or nil. It does not block.
@@ -64,6 +61,8 @@ func (n *Node) monitorReadiness() error {
 		if err == nil {
 			n.readiness.expiresAt.Store(int64(startTime + readinessLifetime))
 			interval = readyCheckInterval
+		} else if refusals := n.formats.ListRefusals(); len(refusals) > 0 {
+			err = fmt.Errorf("%w; %w", err, refusals[0])
 		}
 		n.readiness.lastError.Store(&err)
 		if err := sched.Sleep(n.ctx, n.config.Runtime, interval); err != nil {
@@ -73,7 +72,7 @@ func (n *Node) monitorReadiness() error {
 }
 
 func (n *Node) checkReplicas() error {
-	if err := cmp.Or(n.agent.CheckMembership(), n.readiness.legacyJoin.CheckProgress(n.ctx, n.agent)); err != nil {
+	if err := n.agent.CheckMembership(); err != nil {
 		return err
 	}
 	return n.queryLoop(func() error {

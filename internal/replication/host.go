@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// formatVersion is the version of Identity and Checkpoint.
+	// formatVersion is the version of Checkpoint.
 	formatVersion = 1
 	identityKey   = "identity"
 	// stallTimeout is the age of an unsynced write at which the node transfers its leaderships.
@@ -84,6 +84,9 @@ type Host struct {
 	inboxMutex sync.Mutex // guards inbox
 	inbox      []func()
 
+	// preparedVersion and activeVersion are those of the last stored identity, which may be unsynced.
+	preparedVersion, activeVersion clusterformat.Version
+
 	spareInbox     []func()
 	now            time.Duration
 	nextTick       time.Duration
@@ -128,9 +131,8 @@ func NewHost(options Options) (*Host, error) {
 	if err := identity.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("decode node identity: %w", err)
 	}
-	if identity.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("node identity has format version %d, expected %d",
-			identity.FormatVersion, formatVersion)
+	if err := h.loadFormatVersions(&identity); err != nil {
+		return nil, err
 	}
 	h.nodeID = identity.NodeId
 	h.clusterID.Store(identity.ClusterId)
@@ -149,8 +151,7 @@ func (h *Host) ClusterID() uint64 { return h.clusterID.Load() }
 // SetClusterID binds the data directory to a cluster.
 func (h *Host) SetClusterID(clusterID uint64) {
 	h.clusterID.Store(clusterID)
-	h.options.Log.SetMetadata(identityKey,
-		encode(&rpb.Identity{FormatVersion: formatVersion, NodeId: h.nodeID, ClusterId: clusterID}))
+	h.storeIdentity()
 	h.options.Verifier.RequestWrite()
 }
 

@@ -60,7 +60,7 @@ func TestFrameOfUnsupportedReleaseIsRefused(t *testing.T) {
 	for active, lowestAcceptedLimit := range map[clusterformat.Version]uint32{4: 5, 5: 6} {
 		for limit := range uint32(8) {
 			h := newFrameRecipient()
-			h.options.Formats.RaiseActiveVersion(active)
+			h.options.Formats.RaiseVersions(0, active)
 			h.handleFrame(&rpb.Frame{
 				ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: 1, FormatVersionLimit: limit,
 				Position: &rpb.Position{BootId: 7},

@@ -23,6 +23,113 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FinalizeUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Check the nodes and change nothing.
+	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FinalizeUpgradeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type FinalizeUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's format version before the call, as the called node knew it.
+	PreviousFormatVersion uint32 `protobuf:"varint,1,opt,name=previous_format_version,json=previousFormatVersion,proto3" json:"previous_format_version,omitempty"`
+	// The format version after the call, or that it would have without dry_run.
+	FormatVersion uint32 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	DryRun        bool   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FinalizeUpgradeResponse) GetPreviousFormatVersion() uint32 {
+	if x != nil {
+		return x.PreviousFormatVersion
+	}
+	return 0
+}
+
+func (x *FinalizeUpgradeResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *FinalizeUpgradeResponse) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type InitializeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The addresses of 3 to 1,000 running nodes, as the called node reaches them.
@@ -52,7 +159,7 @@ type InitializeRequest struct {
 
 func (x *InitializeRequest) Reset() {
 	*x = InitializeRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -64,7 +171,7 @@ func (x *InitializeRequest) String() string {
 func (*InitializeRequest) ProtoMessage() {}
 
 func (x *InitializeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -77,7 +184,7 @@ func (x *InitializeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeRequest.ProtoReflect.Descriptor instead.
 func (*InitializeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InitializeRequest) GetAddresses() []string {
@@ -164,7 +271,7 @@ type InitializeResponse struct {
 
 func (x *InitializeResponse) Reset() {
 	*x = InitializeResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +283,7 @@ func (x *InitializeResponse) String() string {
 func (*InitializeResponse) ProtoMessage() {}
 
 func (x *InitializeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +296,7 @@ func (x *InitializeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeResponse.ProtoReflect.Descriptor instead.
 func (*InitializeResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InitializeResponse) GetClusterId() string {
@@ -235,7 +342,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +354,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +367,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type ClusterStatus struct {
@@ -286,13 +393,15 @@ type ClusterStatus struct {
 	// The called node cannot reach most nodes. A partition without a leader_address
 	// may then have a leader, and an unreachable node may be healthy.
 	IsNodeIsolated bool `protobuf:"varint,13,opt,name=is_node_isolated,json=isNodeIsolated,proto3" json:"is_node_isolated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the formats that the cluster writes. FinalizeUpgrade raises it.
+	FormatVersion uint32 `protobuf:"varint,14,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +413,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +426,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -397,6 +506,13 @@ func (x *ClusterStatus) GetIsNodeIsolated() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 // Capacity holds mean utilizations of the live nodes. Above 1, the survivors could not serve the present load.
 type Capacity struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -410,7 +526,7 @@ type Capacity struct {
 
 func (x *Capacity) Reset() {
 	*x = Capacity{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +538,7 @@ func (x *Capacity) String() string {
 func (*Capacity) ProtoMessage() {}
 
 func (x *Capacity) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +551,7 @@ func (x *Capacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
 func (*Capacity) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Capacity) GetUtilization() float64 {
@@ -473,7 +589,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +601,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +614,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Problem) GetCode() string {
@@ -535,7 +651,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +663,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +676,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerStatus) GetLeaderAddress() string {
@@ -617,14 +733,16 @@ type NodeStatus struct {
 	// From the receipt of a commit or delete to its result. Absent unless the node has answered any in the last seconds.
 	CommitLatency *LatencyQuantiles `protobuf:"bytes,21,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	// Absent if the node does not report it.
-	Disk          *DiskStatus `protobuf:"bytes,50,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disk *DiskStatus `protobuf:"bytes,50,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The newest format version of the node's release. 0 if the node is silent.
+	SupportedFormatVersion uint32 `protobuf:"varint,16,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +754,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +767,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetNodeId() string {
@@ -785,6 +903,13 @@ func (x *NodeStatus) GetDisk() *DiskStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetSupportedFormatVersion() uint32 {
+	if x != nil {
+		return x.SupportedFormatVersion
+	}
+	return 0
+}
+
 // DiskStatus describes the two things that grow on a node's disk: the buffer and the index.
 type DiskStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -800,7 +925,7 @@ type DiskStatus struct {
 
 func (x *DiskStatus) Reset() {
 	*x = DiskStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +937,7 @@ func (x *DiskStatus) String() string {
 func (*DiskStatus) ProtoMessage() {}
 
 func (x *DiskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +950,7 @@ func (x *DiskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
 func (*DiskStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiskStatus) GetSecondsUntilFull() int64 {
@@ -860,7 +985,7 @@ type LatencyQuantiles struct {
 
 func (x *LatencyQuantiles) Reset() {
 	*x = LatencyQuantiles{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +997,7 @@ func (x *LatencyQuantiles) String() string {
 func (*LatencyQuantiles) ProtoMessage() {}
 
 func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1010,7 @@ func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyQuantiles.ProtoReflect.Descriptor instead.
 func (*LatencyQuantiles) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LatencyQuantiles) GetP50Ms() float64 {
@@ -926,7 +1051,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1063,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1076,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionStatus) GetFirstHash() string {
@@ -1039,7 +1164,7 @@ type BucketDamage struct {
 
 func (x *BucketDamage) Reset() {
 	*x = BucketDamage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1176,7 @@ func (x *BucketDamage) String() string {
 func (*BucketDamage) ProtoMessage() {}
 
 func (x *BucketDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1189,7 @@ func (x *BucketDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketDamage.ProtoReflect.Descriptor instead.
 func (*BucketDamage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketDamage) GetObjectCount() uint32 {
@@ -1111,7 +1236,7 @@ type PartitionUsage struct {
 
 func (x *PartitionUsage) Reset() {
 	*x = PartitionUsage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1248,7 @@ func (x *PartitionUsage) String() string {
 func (*PartitionUsage) ProtoMessage() {}
 
 func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1261,7 @@ func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUsage.ProtoReflect.Descriptor instead.
 func (*PartitionUsage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionUsage) GetCommitsPerS() float64 {
@@ -1193,7 +1318,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1330,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1343,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DecommissionRequest) GetNode() string {
@@ -1250,7 +1375,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1387,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1400,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DecommissionResponse) GetNodeId() string {
@@ -1334,7 +1459,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1471,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1484,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterSettings) GetRevision() uint64 {
@@ -1419,7 +1544,7 @@ type ChangeSettingsRequest struct {
 
 func (x *ChangeSettingsRequest) Reset() {
 	*x = ChangeSettingsRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1556,7 @@ func (x *ChangeSettingsRequest) String() string {
 func (*ChangeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1569,7 @@ func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
@@ -1478,7 +1603,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1615,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1628,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRequest) GetHash() string {
@@ -1524,7 +1649,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1661,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1674,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitResponse) GetLeftFirstHash() string {
@@ -1586,7 +1711,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1723,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1736,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -1665,7 +1790,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1802,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1815,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []string {
@@ -1745,7 +1870,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1882,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1895,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoveredGroup) GetName() string {
@@ -1806,7 +1931,13 @@ var File_qcommit_v1_admin_proto protoreflect.FileDescriptor
 const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16qcommit/v1/admin.proto\x12\n" +
-	"qcommit.v1\"\xef\x02\n" +
+	"qcommit.v1\"1\n" +
+	"\x16FinalizeUpgradeRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x91\x01\n" +
+	"\x17FinalizeUpgradeResponse\x126\n" +
+	"\x17previous_format_version\x18\x01 \x01(\rR\x15previousFormatVersion\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xef\x02\n" +
 	"\x11InitializeRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12\x18\n" +
@@ -1830,7 +1961,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\x12\x1a\n" +
 	"\bwarnings\x18\x05 \x03(\tR\bwarnings\"\x12\n" +
-	"\x10GetStatusRequest\"\xa6\x04\n" +
+	"\x10GetStatusRequest\"\xcd\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -1848,7 +1979,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x17unknown_partition_count\x18\b \x01(\rR\x15unknownPartitionCount\x127\n" +
 	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x120\n" +
 	"\bcapacity\x18( \x01(\v2\x14.qcommit.v1.CapacityR\bcapacity\x12(\n" +
-	"\x10is_node_isolated\x18\r \x01(\bR\x0eisNodeIsolated\"\xaa\x01\n" +
+	"\x10is_node_isolated\x18\r \x01(\bR\x0eisNodeIsolated\x12%\n" +
+	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\"\xaa\x01\n" +
 	"\bCapacity\x12 \n" +
 	"\vutilization\x18\x01 \x01(\x01R\vutilization\x12=\n" +
 	"\x1butilization_after_node_loss\x18\x02 \x01(\x01R\x18utilizationAfterNodeLoss\x12=\n" +
@@ -1861,7 +1993,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\xaf\x05\n" +
+	"mapVersion\"\xe9\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -1886,7 +2018,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\rproblem_codes\x18\x0f \x03(\tR\fproblemCodes\x12@\n" +
 	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\x12C\n" +
 	"\x0ecommit_latency\x18\x15 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\x12*\n" +
-	"\x04disk\x182 \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\"\xc8\x01\n" +
+	"\x04disk\x182 \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\x128\n" +
+	"\x18supported_format_version\x18\x10 \x01(\rR\x16supportedFormatVersion\"\xc8\x01\n" +
 	"\n" +
 	"DiskStatus\x121\n" +
 	"\x12seconds_until_full\x18\x01 \x01(\x03H\x00R\x10secondsUntilFull\x88\x01\x01\x127\n" +
@@ -1969,7 +2102,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x10survivor_address\x18\x02 \x01(\tR\x0fsurvivorAddress\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause2\xc1\x03\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause2\x9d\x04\n" +
 	"\x05Admin\x12K\n" +
 	"\n" +
 	"Initialize\x12\x1d.qcommit.v1.InitializeRequest\x1a\x1e.qcommit.v1.InitializeResponse\x12D\n" +
@@ -1977,7 +2110,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\fDecommission\x12\x1f.qcommit.v1.DecommissionRequest\x1a .qcommit.v1.DecommissionResponse\x12P\n" +
 	"\x0eChangeSettings\x12!.qcommit.v1.ChangeSettingsRequest\x1a\x1b.qcommit.v1.ClusterSettings\x12<\n" +
 	"\x05Split\x12\x18.qcommit.v1.SplitRequest\x1a\x19.qcommit.v1.SplitResponse\x12B\n" +
-	"\aRecover\x12\x1a.qcommit.v1.RecoverRequest\x1a\x1b.qcommit.v1.RecoverResponseB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3"
+	"\aRecover\x12\x1a.qcommit.v1.RecoverRequest\x1a\x1b.qcommit.v1.RecoverResponse\x12Z\n" +
+	"\x0fFinalizeUpgrade\x12\".qcommit.v1.FinalizeUpgradeRequest\x1a#.qcommit.v1.FinalizeUpgradeResponseB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3"
 
 var (
 	file_qcommit_v1_admin_proto_rawDescOnce sync.Once
@@ -1991,60 +2125,64 @@ func file_qcommit_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_admin_proto_rawDescData
 }
 
-var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_qcommit_v1_admin_proto_goTypes = []any{
-	(*InitializeRequest)(nil),     // 0: qcommit.v1.InitializeRequest
-	(*InitializeResponse)(nil),    // 1: qcommit.v1.InitializeResponse
-	(*GetStatusRequest)(nil),      // 2: qcommit.v1.GetStatusRequest
-	(*ClusterStatus)(nil),         // 3: qcommit.v1.ClusterStatus
-	(*Capacity)(nil),              // 4: qcommit.v1.Capacity
-	(*Problem)(nil),               // 5: qcommit.v1.Problem
-	(*ControllerStatus)(nil),      // 6: qcommit.v1.ControllerStatus
-	(*NodeStatus)(nil),            // 7: qcommit.v1.NodeStatus
-	(*DiskStatus)(nil),            // 8: qcommit.v1.DiskStatus
-	(*LatencyQuantiles)(nil),      // 9: qcommit.v1.LatencyQuantiles
-	(*PartitionStatus)(nil),       // 10: qcommit.v1.PartitionStatus
-	(*BucketDamage)(nil),          // 11: qcommit.v1.BucketDamage
-	(*PartitionUsage)(nil),        // 12: qcommit.v1.PartitionUsage
-	(*DecommissionRequest)(nil),   // 13: qcommit.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),  // 14: qcommit.v1.DecommissionResponse
-	(*ClusterSettings)(nil),       // 15: qcommit.v1.ClusterSettings
-	(*ChangeSettingsRequest)(nil), // 16: qcommit.v1.ChangeSettingsRequest
-	(*SplitRequest)(nil),          // 17: qcommit.v1.SplitRequest
-	(*SplitResponse)(nil),         // 18: qcommit.v1.SplitResponse
-	(*RecoverRequest)(nil),        // 19: qcommit.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 20: qcommit.v1.RecoverResponse
-	(*RecoveredGroup)(nil),        // 21: qcommit.v1.RecoveredGroup
+	(*FinalizeUpgradeRequest)(nil),  // 0: qcommit.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 1: qcommit.v1.FinalizeUpgradeResponse
+	(*InitializeRequest)(nil),       // 2: qcommit.v1.InitializeRequest
+	(*InitializeResponse)(nil),      // 3: qcommit.v1.InitializeResponse
+	(*GetStatusRequest)(nil),        // 4: qcommit.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 5: qcommit.v1.ClusterStatus
+	(*Capacity)(nil),                // 6: qcommit.v1.Capacity
+	(*Problem)(nil),                 // 7: qcommit.v1.Problem
+	(*ControllerStatus)(nil),        // 8: qcommit.v1.ControllerStatus
+	(*NodeStatus)(nil),              // 9: qcommit.v1.NodeStatus
+	(*DiskStatus)(nil),              // 10: qcommit.v1.DiskStatus
+	(*LatencyQuantiles)(nil),        // 11: qcommit.v1.LatencyQuantiles
+	(*PartitionStatus)(nil),         // 12: qcommit.v1.PartitionStatus
+	(*BucketDamage)(nil),            // 13: qcommit.v1.BucketDamage
+	(*PartitionUsage)(nil),          // 14: qcommit.v1.PartitionUsage
+	(*DecommissionRequest)(nil),     // 15: qcommit.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 16: qcommit.v1.DecommissionResponse
+	(*ClusterSettings)(nil),         // 17: qcommit.v1.ClusterSettings
+	(*ChangeSettingsRequest)(nil),   // 18: qcommit.v1.ChangeSettingsRequest
+	(*SplitRequest)(nil),            // 19: qcommit.v1.SplitRequest
+	(*SplitResponse)(nil),           // 20: qcommit.v1.SplitResponse
+	(*RecoverRequest)(nil),          // 21: qcommit.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 22: qcommit.v1.RecoverResponse
+	(*RecoveredGroup)(nil),          // 23: qcommit.v1.RecoveredGroup
 }
 var file_qcommit_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
-	6,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
-	7,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
-	10, // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
-	12, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
-	15, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
-	4,  // 6: qcommit.v1.ClusterStatus.capacity:type_name -> qcommit.v1.Capacity
-	9,  // 7: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	8,  // 8: qcommit.v1.NodeStatus.disk:type_name -> qcommit.v1.DiskStatus
-	12, // 9: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
-	11, // 10: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
-	15, // 11: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
-	21, // 12: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	21, // 13: qcommit.v1.RecoverResponse.waiting_groups:type_name -> qcommit.v1.RecoveredGroup
-	0,  // 14: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	2,  // 15: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	13, // 16: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	16, // 17: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
-	17, // 18: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	19, // 19: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	1,  // 20: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	3,  // 21: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	14, // 22: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	15, // 23: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
-	18, // 24: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	20, // 25: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	20, // [20:26] is the sub-list for method output_type
-	14, // [14:20] is the sub-list for method input_type
+	7,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
+	8,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
+	9,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
+	12, // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
+	14, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
+	17, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
+	6,  // 6: qcommit.v1.ClusterStatus.capacity:type_name -> qcommit.v1.Capacity
+	11, // 7: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	10, // 8: qcommit.v1.NodeStatus.disk:type_name -> qcommit.v1.DiskStatus
+	14, // 9: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
+	13, // 10: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
+	17, // 11: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
+	23, // 12: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
+	23, // 13: qcommit.v1.RecoverResponse.waiting_groups:type_name -> qcommit.v1.RecoveredGroup
+	2,  // 14: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	4,  // 15: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	15, // 16: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	18, // 17: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	19, // 18: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	21, // 19: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	0,  // 20: qcommit.v1.Admin.FinalizeUpgrade:input_type -> qcommit.v1.FinalizeUpgradeRequest
+	3,  // 21: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	5,  // 22: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	16, // 23: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	17, // 24: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	20, // 25: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	22, // 26: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	1,  // 27: qcommit.v1.Admin.FinalizeUpgrade:output_type -> qcommit.v1.FinalizeUpgradeResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2055,14 +2193,14 @@ func file_qcommit_v1_admin_proto_init() {
 	if File_qcommit_v1_admin_proto != nil {
 		return
 	}
-	file_qcommit_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_qcommit_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_admin_proto_rawDesc), len(file_qcommit_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

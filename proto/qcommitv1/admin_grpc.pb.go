@@ -21,12 +21,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Initialize_FullMethodName     = "/qcommit.v1.Admin/Initialize"
-	Admin_GetStatus_FullMethodName      = "/qcommit.v1.Admin/GetStatus"
-	Admin_Decommission_FullMethodName   = "/qcommit.v1.Admin/Decommission"
-	Admin_ChangeSettings_FullMethodName = "/qcommit.v1.Admin/ChangeSettings"
-	Admin_Split_FullMethodName          = "/qcommit.v1.Admin/Split"
-	Admin_Recover_FullMethodName        = "/qcommit.v1.Admin/Recover"
+	Admin_Initialize_FullMethodName      = "/qcommit.v1.Admin/Initialize"
+	Admin_GetStatus_FullMethodName       = "/qcommit.v1.Admin/GetStatus"
+	Admin_Decommission_FullMethodName    = "/qcommit.v1.Admin/Decommission"
+	Admin_ChangeSettings_FullMethodName  = "/qcommit.v1.Admin/ChangeSettings"
+	Admin_Split_FullMethodName           = "/qcommit.v1.Admin/Split"
+	Admin_Recover_FullMethodName         = "/qcommit.v1.Admin/Recover"
+	Admin_FinalizeUpgrade_FullMethodName = "/qcommit.v1.Admin/FinalizeUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -49,6 +50,9 @@ type AdminClient interface {
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitResponse, error)
 	// Recover forces new memberships on the groups that have permanently lost their quorum.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// FinalizeUpgrade makes the cluster use the formats of its nodes' release, which ends the possibility of a rollback.
+	// It fails with FAILED_PRECONDITION while a node is silent or runs an older release. It can be repeated.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 }
 
 type adminClient struct {
@@ -119,6 +123,16 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -139,6 +153,9 @@ type AdminServer interface {
 	Split(context.Context, *SplitRequest) (*SplitResponse, error)
 	// Recover forces new memberships on the groups that have permanently lost their quorum.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// FinalizeUpgrade makes the cluster use the formats of its nodes' release, which ends the possibility of a rollback.
+	// It fails with FAILED_PRECONDITION while a node is silent or runs an older release. It can be repeated.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -166,6 +183,9 @@ func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitRes
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -296,6 +316,24 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -326,6 +364,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Admin_Recover_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -5,6 +5,7 @@
 //
 //  1. No node writes anything, to a disk, the bucket or a peer, that needs more than the active version.
 //  2. A node refuses every peer that announces less than the active version.
+//  3. A version becomes active only after every member has prepared it: its disk then refuses older binaries.
 //
 // Stored data is a separate matter: a binary reads that of all earlier releases.
 package clusterformat

@@ -1,6 +1,7 @@
 package clusterformat
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -14,6 +15,9 @@ import (
 
 // maxRefusalCount bounds the refused peers that a Gate remembers.
 const maxRefusalCount = 64
+
+// ErrFinalizedDisk is the error of a start on a disk whose prepared version the binary does not support.
+var ErrFinalizedDisk = errors.New("an upgrade was finalized, so start the node with the release of that upgrade")
 
 // Refusal is the error for a peer that does not support the active version.
 type Refusal struct {
@@ -33,19 +37,19 @@ func (r *Refusal) Error() string {
 
 // Gate holds a node's active version, and applies it to peers. It is safe for concurrent use.
 type Gate struct {
-	supported  Version
-	active     atomic.Uint32
-	getElapsed func() time.Duration
-	logger     *slog.Logger
+	supported        Version
+	prepared, active atomic.Uint32
+	getElapsed       func() time.Duration
+	logger           *slog.Logger
 
-	mutex    sync.Mutex // guards refusals and the writes to active
+	mutex    sync.Mutex // guards refusals and the writes to prepared and active
 	refusals []*Refusal
 }
 
 // NewGate returns a gate at version Oldest, for a binary whose newest version is supported.
 func NewGate(supported Version, getElapsed func() time.Duration, logger *slog.Logger) *Gate {
 	g := &Gate{supported: supported, getElapsed: getElapsed, logger: logger}
-	g.active.Store(uint32(Oldest))
+	g.RaiseVersions(Oldest, Oldest)
 	return g
 }
 
@@ -58,11 +62,15 @@ func (g *Gate) GetActiveVersion() Version { return Version(g.active.Load()) }
 // IsActive reports whether the node may write what version adds. Once true, the result never changes.
 func (g *Gate) IsActive(version Version) bool { return g.GetActiveVersion() >= version }
 
-// RaiseActiveVersion ignores a version below the active one.
-func (g *Gate) RaiseActiveVersion(version Version) {
+// GetPreparedVersion returns the version that a binary must support to open the node's disk.
+func (g *Gate) GetPreparedVersion() Version { return Version(g.prepared.Load()) }
+
+// RaiseVersions lowers neither version. The caller has made both durable.
+func (g *Gate) RaiseVersions(prepared, active Version) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.active.Store(max(g.active.Load(), uint32(version)))
+	g.prepared.Store(uint32(max(g.GetPreparedVersion(), prepared, active)))
+	g.active.Store(uint32(max(g.GetActiveVersion(), active)))
 }
 
 // AdmitPeer returns a *Refusal if the node at address has announced less than the active version.

@@ -23,8 +23,8 @@ func TestPeerBelowActiveVersionIsRefusedWithTheRemedy(t *testing.T) {
 		{Newest, Newest + 1, "<nil>"},
 	} {
 		gate := NewGate(Newest, func() time.Duration { return 0 }, slog.New(slog.DiscardHandler))
-		gate.RaiseActiveVersion(test.active)
-		gate.RaiseActiveVersion(0)
+		gate.RaiseVersions(0, test.active)
+		gate.RaiseVersions(0, 0)
 		if actual := fmt.Sprint(gate.AdmitPeer("a:1", test.announced)); !strings.Contains(actual, test.expected) {
 			t.Errorf("%+v: the result is %q", test, actual)
 		}

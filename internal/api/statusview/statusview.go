@@ -27,6 +27,8 @@ type View struct {
 	LiveNodeCount, LedPartitionCount int
 	// Versions lists the versions of the live nodes.
 	Versions string
+	// Format describes the cluster's format version, or is empty.
+	Format string
 	// Capacity says whether the cluster can lose a node or a zone at its present load.
 	Capacity string
 	// CommitP50 and CommitP99 are the highest values of any node.
@@ -84,12 +86,24 @@ func New(status *pb.ClusterStatus) View {
 	view.Capacity = formatCapacity(status.GetCapacity())
 	view.Forecast = formatForecast(status.GetNodes())
 	view.Versions = formatVersions(versionCounts)
+	view.Format = describeFormatVersion(status)
 	view.Total = formatUsage(status.GetTotal(), view.LedPartitionCount, len(view.Partitions))
 	view.CommitP50, view.CommitP99 = formatLatency(p50Ms), formatLatency(p99Ms)
 	if view.LedPartitionCount == 0 || status.GetIsNodeIsolated() {
 		view.CommitP50, view.CommitP99 = Unknown, Unknown
 	}
 	return view
+}
+
+func describeFormatVersion(status *pb.ClusterStatus) string {
+	version := status.GetFormatVersion()
+	switch {
+	case version == 0:
+		return ""
+	case slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool { return n.SupportedFormatVersion > version }):
+		return fmt.Sprintf("version %d, not finalized; a rollback is possible until qcommit upgrade finalize", version)
+	}
+	return fmt.Sprintf("version %d, finalized", version)
 }
 
 // formatForecast describes the buffer that is full first, and the one that drains last.

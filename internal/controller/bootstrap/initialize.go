@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
@@ -59,7 +60,7 @@ type initialNode struct {
 	*clustermap.Node
 	clusterID              uint64
 	flagValues             *pb.ClusterSettings
-	maxBucketFormatVersion uint32
+	supportedFormatVersion uint32
 }
 
 // initialization is one call of Initialize.
@@ -172,7 +173,7 @@ func (i *initialization) probeNodes(ctx context.Context) error {
 		response, err := i.Endpoint.CallNode(ctx, addresses[index], channel.NewProbe(0, ""), i.timeout)
 		i.nodes[index] = initialNode{Node: response.GetReport().GetNode(), clusterID: response.GetClusterId()}
 		i.nodes[index].flagValues = response.GetReport().GetSettingFlags().GetValues()
-		i.nodes[index].maxBucketFormatVersion = response.GetReport().GetMaxBucketFormatVersion()
+		i.nodes[index].supportedFormatVersion = response.GetReport().GetSupportedFormatVersion()
 		return err
 	})
 	if err != nil {
@@ -276,17 +277,17 @@ func (i *initialization) sendJoinRequests(ctx context.Context, clusterID uint64)
 }
 
 func (i *initialization) completeMap(ctx context.Context, initialMap *clustermap.Map) error {
-	i.addBucketFormat(initialMap)
+	i.addFormatVersion(initialMap)
 	return i.addSettings(ctx, initialMap)
 }
 
-// addBucketFormat gives a new cluster the newest format that all of its nodes read.
-func (i *initialization) addBucketFormat(initialMap *clustermap.Map) {
-	version := uint32(clustermap.MaxFormatVersion)
+// addFormatVersion gives a new cluster the newest format that all of its nodes read.
+func (i *initialization) addFormatVersion(initialMap *clustermap.Map) {
+	version := uint32(clusterformat.Newest)
 	for _, node := range i.nodes {
-		version = min(version, node.maxBucketFormatVersion)
+		version = min(version, node.supportedFormatVersion)
 	}
-	initialMap.GetGroup(clustermap.ControllerID).BucketFormatVersion = version
+	initialMap.GetGroup(clustermap.ControllerID).ActiveFormatVersion = version
 }
 
 // addSettings completes a new cluster's map with the settings of the restored cluster, or else with the

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
@@ -25,6 +26,7 @@ const (
 type JoinerOptions struct {
 	LocalNode
 	Host      *replication.Host
+	Formats   *clusterformat.Gate
 	Ownership *ownership.Monitor
 	// Seeds are addresses of nodes through which this one joins. They may include its own.
 	Seeds []string
@@ -100,7 +102,7 @@ func (j *Joiner) querySeeds(ctx context.Context) *joinTarget {
 	for index := 0; index < min(len(seeds), channel.MaxSeedProbeCount) && j.requestedTarget.Load() == nil; index++ {
 		seed := seeds[(offset+index)%len(seeds)]
 		response, err := j.options.Endpoint.Call(ctx, seed, channel.NewProbe(0, ""), timeouts.ControlResendInterval)
-		if err == nil && response.ClusterId != 0 {
+		if err == nil && response.ClusterId != 0 && j.options.Endpoint.AdmitSender(response) == nil {
 			return &joinTarget{clusterID: response.ClusterId, address: seed, isSeed: true}
 		}
 	}
@@ -119,8 +121,13 @@ func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64, memberAddres
 	if err != nil {
 		return err
 	}
+	prepared, active := plan.ClusterMap.GetFormatVersions()
+	if supported := j.options.Formats.GetSupportedVersion(); active > supported {
+		return &clusterformat.Refusal{Address: j.options.Address, Announced: supported, Required: active}
+	}
 	host, result := j.options.Host, sched.NewFuture[struct{}](j.options.Runtime)
 	host.Post(func() {
+		host.RaiseFormatVersions(prepared, active)
 		host.SetClusterID(clusterID)
 		if err := j.createPlannedGroups(plan); err != nil {
 			host.Fail(err)

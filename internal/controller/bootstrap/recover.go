@@ -2,7 +2,6 @@ package bootstrap
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -58,8 +57,6 @@ type recovery struct {
 	forcedGroups []*forcedGroup
 	// hasChanges is true from the first revocation.
 	hasChanges bool
-	// mayLostNodesRun is true if an answer through the store can be that of a survivor or of a named node.
-	mayLostNodesRun bool
 }
 
 // Recover makes the replica with the newest surviving log the only member of each group that cannot elect a leader
@@ -68,7 +65,6 @@ type recovery struct {
 //
 //  1. Nothing changes while a named node answers, directly or through the store, or unless every chosen log
 //     contains its partition's published state and the committed entries of the other surviving logs.
-//     If a survivor of an older release makes the answer ambiguous, at most one node is revoked and no group is forced.
 //  2. The lost nodes' disks are revoked before any group is forced, so they never form a second quorum.
 //  3. A forced partition continues in a new generation, so nothing that the lost nodes wrote can replace its state.
 //  4. After an interruption, a group with the forced membership also has the forced entries.
@@ -154,17 +150,7 @@ func (r *recovery) checkLostNodes(ctx context.Context) error {
 	if !r.request.Force {
 		return nil
 	}
-	err := r.Ownership.CheckNodesAreStopped(ctx, r.loss.NodeIds)
-	isOldRelease := func(node *clustermap.Node) bool {
-		return clustermap.LacksFormatVersion(node, r.observed.GetNodeReport(node.Id), clustermap.CursorFormatVersion)
-	}
-	// Two nodes can be the quorum of a group whose membership is outdated in the map.
-	if errors.Is(err, ownership.ErrOldReleaseAnswers) && len(r.loss.NodeIds) == 1 &&
-		slices.ContainsFunc(r.listAnsweringNodes(), isOldRelease) {
-		r.mayLostNodesRun = true
-		return nil
-	}
-	return err
+	return r.Ownership.CheckNodesAreStopped(ctx, r.loss.NodeIds)
 }
 
 func (r *recovery) hasControllerLeader() bool {
@@ -183,9 +169,6 @@ func (r *recovery) inspectGroups(ctx context.Context) error {
 	for _, group := range r.collectGroups() {
 		if !r.hasLostQuorum(group) && !r.waitsForLostVoter(group) {
 			continue
-		}
-		if r.mayLostNodesRun {
-			return ownership.ErrOldReleaseAnswers
 		}
 		recovered, forced, err := r.chooseSurvivor(ctx, group)
 		if err != nil {

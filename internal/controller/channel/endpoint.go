@@ -2,6 +2,7 @@
 package channel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -36,6 +38,7 @@ type Options struct {
 	Runtime sched.Runtime
 	Network transport.Network
 	Logger  *slog.Logger
+	Formats *clusterformat.Gate
 	NodeID  uint64
 	Address string
 	// GetClusterID returns 0 until the node has joined a cluster.
@@ -69,6 +72,7 @@ func NewEndpoint(options Options) *Endpoint {
 func (e *Endpoint) Send(address string, outgoing *Message) {
 	options := &e.options
 	outgoing.ProtocolVersion = protocolVersion
+	outgoing.SupportedFormatVersion = uint32(options.Formats.GetSupportedVersion())
 	outgoing.ClusterId = options.GetClusterID()
 	outgoing.FromAddress = options.Address
 	if address == options.Address {
@@ -182,7 +186,21 @@ func (e *Endpoint) acceptRequest(incoming *Message) bool {
 		e.Respond(incoming, NewErrorResponse(codes.FailedPrecondition, "%s", reason))
 		return false
 	}
+	// Every release gets an answer to a probe, because it may take silence for the loss of this node.
+	if err := e.AdmitSender(incoming); err != nil && incoming.GetProbe() == nil {
+		e.Respond(incoming, NewErrorResponse(codes.FailedPrecondition, "%v", err))
+		return false
+	}
 	return true
+}
+
+// AdmitSender fails if incoming is from a release that is too old. Up to 0.4.0, only a report announces the version.
+func (e *Endpoint) AdmitSender(incoming *Message) error {
+	version := cmp.Or(incoming.SupportedFormatVersion, uint32(clusterformat.Oldest))
+	if report := incoming.GetReport(); report != nil {
+		version = report.SupportedFormatVersion
+	}
+	return e.options.Formats.AdmitPeer(incoming.FromAddress, clusterformat.Version(version))
 }
 
 func (e *Endpoint) logRefusal(incoming *Message, reason string) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/platform/heapcap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -41,6 +42,7 @@ func connectEndpoints(senderClusterID, recipientClusterID uint64) (network *test
 	addEndpoint := func(address string, nodeID, clusterID uint64) *Endpoint {
 		network.endpoints[address] = NewEndpoint(Options{
 			Runtime: runtime, Network: network, Logger: slog.New(slog.DiscardHandler), NodeID: nodeID, Address: address,
+			Formats:      clusterformat.NewGate(clusterformat.Newest, runtime.Elapsed, slog.New(slog.DiscardHandler)),
 			GetClusterID: func() uint64 { return clusterID }, InboxSignal: runtime.NewSignal(),
 			OnForeignRequest: func(_ string, id uint64) {
 				network.foreignClusterIDs = append(network.foreignClusterIDs, id)

@@ -50,7 +50,7 @@ func (e *Endpoint) ProbeNodes(
 	return reports
 }
 
-// CallNode is Call for a request that a report answers. Its errors name the node.
+// CallNode is Call for a request that a report answers. It refuses an outdated release, and its errors name the node.
 func (e *Endpoint) CallNode(
 	ctx context.Context, address string, request *Message, timeout time.Duration,
 ) (*Message, error) {
@@ -62,6 +62,9 @@ func (e *Endpoint) CallNode(
 		return nil, grpcstatus.Errorf(grpcstatus.Code(err), "node %s: %s", address, grpcstatus.Convert(err).Message())
 	case response.GetReport().GetNode().GetId() == 0:
 		return nil, fmt.Errorf("node %s answered without its ID", address)
+	}
+	if err := e.AdmitSender(response); err != nil {
+		return nil, NewRefusal("%v", err)
 	}
 	return response, nil
 }

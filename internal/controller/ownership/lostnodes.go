@@ -18,8 +18,8 @@ import (
 
 var errRequestReplaced = errors.New("another init, recover or starting node has replaced " + takeoverRequestKey)
 
-// ErrOldReleaseAnswers is the refusal after an answer that names no node. Release 0.3.0 answers every request so.
-var ErrOldReleaseAnswers = channel.NewRefusal("a node of an older release answers through the store, and may be " +
+// errOldReleaseAnswers is the refusal after an answer that names no node. Release 0.3.0 answers every request so.
+var errOldReleaseAnswers = channel.NewRefusal("a node of an older release answers through the store, and may be " +
 	"one of the named nodes; no group was changed; stop the named nodes and upgrade the others")
 
 // exchangeRecords stores request for the pollers of a running cluster, and returns their answer after delay, or nil.
@@ -60,7 +60,7 @@ func (m *Monitor) CheckNodesAreStopped(ctx context.Context, nodeIDs []uint64) er
 	case answer == nil:
 		return err
 	case len(answer.LostNodeIds) == 0:
-		return ErrOldReleaseAnswers
+		return errOldReleaseAnswers
 	default:
 		nodeID := answer.LostNodeIds[0]
 		return channel.NewRefusal("node %016x at %s answers through the store, so it is unreachable but not lost; "+

@@ -79,8 +79,11 @@ var problemKinds = []problemKind{
 		"Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live. " +
 			"Check a lagging node's disk and network.",
 	},
-	{"node_outdated", "Nodes run an older release than the cluster's formats need, so their replicas can stall",
-		"Start each with the current binary before you stop any other node, even if it is ready."},
+	{
+		"node_outdated", "Nodes run a release that is too old for this cluster",
+		"Start each with the release of the other nodes. From a release before 0.4.0 (format version 4), " +
+			"upgrade every node to 0.4.0 first, or stop all nodes for the upgrade.",
+	},
 	{"zone_shared", "Groups with two voters in one zone stop if that zone fails",
 		"Wait until the controller has moved the replicas. Until then, restart only one node at a time."},
 	{"tokens_differ", "The nodes accept different tokens, so a revoked token may still work, or a new one fail",

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -33,6 +34,8 @@ type Input struct {
 	LaggingReplicas ReplicaSet
 	// OverdueNodes has the IDs of the nodes whose erasure record became overdue before they caught up.
 	OverdueNodes map[uint64]bool
+	// RefusedPeers are those of the observing node.
+	RefusedPeers []*clusterformat.Refusal
 	// Settings is nil until the cluster has adopted its first.
 	Settings *pb.ClusterSettings
 	// The settings that decide when a delay is a problem.
@@ -44,6 +47,8 @@ type Input struct {
 // BuildStatus returns the status of an initialized cluster.
 func BuildStatus(input Input) *pb.ClusterStatus {
 	status := &pb.ClusterStatus{ClusterId: clustermap.FormatID(input.ClusterID), Total: &pb.PartitionUsage{}}
+	_, activeVersion := input.Map.GetFormatVersions()
+	status.FormatVersion = uint32(activeVersion)
 	for _, group := range input.Map.Groups {
 		partition := buildPartition(input, group)
 		if group.FirstHash == clustermap.ControllerID {
@@ -141,6 +146,7 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 		report := input.Observations.GetNodeReport(record.Id)
 		node := newNodeStatus(record, report != nil)
 		node.Version, node.IsSilent = report.GetVersion(), report == nil
+		node.SupportedFormatVersion = report.GetSupportedFormatVersion()
 		node.CommitLatency = report.GetProcess().GetCommitLatency()
 		recordedAgeMs := getAgeMs(record.PendingErasureTime, input.Now)
 		node.OldestPendingErasureAgeMs = max(recordedAgeMs, report.GetPendingErasureAgeMs())

@@ -95,7 +95,7 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 type BucketState int32
 
 const (
-	// The sender does not lead the controller, or predates this field.
+	// The sender does not lead the controller.
 	BucketState_BUCKET_STATE_UNSPECIFIED BucketState = 0
 	// A partition has no leader, or its leader has not compared them yet. No other has found a gap.
 	BucketState_BUCKET_UNCHECKED BucketState = 1
@@ -420,8 +420,9 @@ type GroupRecord struct {
 	// Only in the controller's record. A node that predates a field preserves it in a record, but not
 	// in a MapUpdate.
 	Settings *qcommitv1.ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
-	// Only in the controller's record: the newest format that merges may write. 0 means 1.
-	BucketFormatVersion uint32 `protobuf:"varint,80,opt,name=bucket_format_version,json=bucketFormatVersion,proto3" json:"bucket_format_version,omitempty"`
+	// Only in the controller's record: the active clusterformat.Version, and the one that a finalization prepares.
+	ActiveFormatVersion   uint32 `protobuf:"varint,80,opt,name=active_format_version,json=activeFormatVersion,proto3" json:"active_format_version,omitempty"`
+	PreparedFormatVersion uint32 `protobuf:"varint,81,opt,name=prepared_format_version,json=preparedFormatVersion,proto3" json:"prepared_format_version,omitempty"`
 	// Only in the controller's record: when a shortened erase deadline starts to apply to earlier removals, in Unix
 	// microseconds, and the deadline that applies until then.
 	EraseTransitionEndTime  int64 `protobuf:"varint,140,opt,name=erase_transition_end_time,json=eraseTransitionEndTime,proto3" json:"erase_transition_end_time,omitempty"`
@@ -539,9 +540,16 @@ func (x *GroupRecord) GetSettings() *qcommitv1.ClusterSettings {
 	return nil
 }
 
-func (x *GroupRecord) GetBucketFormatVersion() uint32 {
+func (x *GroupRecord) GetActiveFormatVersion() uint32 {
 	if x != nil {
-		return x.BucketFormatVersion
+		return x.ActiveFormatVersion
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetPreparedFormatVersion() uint32 {
+	if x != nil {
+		return x.PreparedFormatVersion
 	}
 	return 0
 }
@@ -1155,17 +1163,16 @@ type GroupReport struct {
 	AwaitsStore bool `protobuf:"varint,171,opt,name=awaits_store,json=awaitsStore,proto3" json:"awaits_store,omitempty"`
 	// The replica fetches its index, and cannot lead yet.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
-	// The term of the entry at last_index. 0 from release 0.3.
+	// The term of the entry at last_index.
 	LastTerm uint64 `protobuf:"varint,130,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// Absent unless the replica knows a committed membership that it has not applied.
 	UnappliedMembership *replicationpb.Membership `protobuf:"bytes,131,opt,name=unapplied_membership,json=unappliedMembership,proto3" json:"unapplied_membership,omitempty"`
 	// A recovery has started a generation that has no published manifest yet.
-	HasUnpublishedGeneration bool `protobuf:"varint,132,opt,name=has_unpublished_generation,json=hasUnpublishedGeneration,proto3" json:"has_unpublished_generation,omitempty"`
-	// 0 from release 0.3.
-	AppliedIndex uint64 `protobuf:"varint,140,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	HasUnpublishedGeneration bool   `protobuf:"varint,132,opt,name=has_unpublished_generation,json=hasUnpublishedGeneration,proto3" json:"has_unpublished_generation,omitempty"`
+	AppliedIndex             uint64 `protobuf:"varint,140,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The replica's last comparison with the bucket has found its current manifest, or a later one.
 	IsManifestStored bool `protobuf:"varint,160,opt,name=is_manifest_stored,json=isManifestStored,proto3" json:"is_manifest_stored,omitempty"`
-	// The members from which the node has received no frame for several seconds. Empty from release 0.3.
+	// The members from which the node has received no frame for several seconds.
 	DisconnectedNodeIds []uint64 `protobuf:"fixed64,143,rep,packed,name=disconnected_node_ids,json=disconnectedNodeIds,proto3" json:"disconnected_node_ids,omitempty"`
 	// Only a leader reports the fields below. The rates cover sample_seconds, which can be 0.
 	Usage         *qcommitv1.PartitionUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
@@ -1643,15 +1650,16 @@ type NodeReport struct {
 	Latency  *NodeLatency               `protobuf:"bytes,16,opt,name=latency,proto3" json:"latency,omitempty"`
 	// The used fraction of the node's CPU, or of its event loop if that is more, in the last second. 0 if unknown.
 	Utilization float64 `protobuf:"fixed64,100,opt,name=utilization,proto3" json:"utilization,omitempty"`
-	// The newest format of the bucket that the node reads. 0 means 1.
-	MaxBucketFormatVersion uint32 `protobuf:"varint,80,opt,name=max_bucket_format_version,json=maxBucketFormatVersion,proto3" json:"max_bucket_format_version,omitempty"`
+	// The versions of the node's clusterformat.Gate. Release 0.4.0 reports only the first.
+	SupportedFormatVersion uint32 `protobuf:"varint,80,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
+	PreparedFormatVersion  uint32 `protobuf:"varint,81,opt,name=prepared_format_version,json=preparedFormatVersion,proto3" json:"prepared_format_version,omitempty"`
+	ActiveFormatVersion    uint32 `protobuf:"varint,82,opt,name=active_format_version,json=activeFormatVersion,proto3" json:"active_format_version,omitempty"`
 	// The version of the binary.
 	Version string `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	// Empty unless most of the node's recent reads from the object store have failed.
-	StoreReadError string `protobuf:"bytes,91,opt,name=store_read_error,json=storeReadError,proto3" json:"store_read_error,omitempty"`
-	// Absent from a node of a release without this field.
-	Process *ProcessReport        `protobuf:"bytes,92,opt,name=process,proto3" json:"process,omitempty"`
-	Disk    *qcommitv1.DiskStatus `protobuf:"bytes,110,opt,name=disk,proto3" json:"disk,omitempty"`
+	StoreReadError string                `protobuf:"bytes,91,opt,name=store_read_error,json=storeReadError,proto3" json:"store_read_error,omitempty"`
+	Process        *ProcessReport        `protobuf:"bytes,92,opt,name=process,proto3" json:"process,omitempty"`
+	Disk           *qcommitv1.DiskStatus `protobuf:"bytes,110,opt,name=disk,proto3" json:"disk,omitempty"`
 	// This process has not yet read in its store that the store belongs to its cluster.
 	IsStoreUnconfirmed bool `protobuf:"varint,120,opt,name=is_store_unconfirmed,json=isStoreUnconfirmed,proto3" json:"is_store_unconfirmed,omitempty"`
 	// The last manifest that this process has published, or empty.
@@ -1823,9 +1831,23 @@ func (x *NodeReport) GetUtilization() float64 {
 	return 0
 }
 
-func (x *NodeReport) GetMaxBucketFormatVersion() uint32 {
+func (x *NodeReport) GetSupportedFormatVersion() uint32 {
 	if x != nil {
-		return x.MaxBucketFormatVersion
+		return x.SupportedFormatVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetPreparedFormatVersion() uint32 {
+	if x != nil {
+		return x.PreparedFormatVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetActiveFormatVersion() uint32 {
+	if x != nil {
+		return x.ActiveFormatVersion
 	}
 	return 0
 }
@@ -2338,9 +2360,7 @@ type LostNodes struct {
 	// The first hashes of the partitions that serve without waiting for the store.
 	GroupsWithoutStore []uint64 `protobuf:"fixed64,6,rep,packed,name=groups_without_store,json=groupsWithoutStore,proto3" json:"groups_without_store,omitempty"`
 	// The generation in which those partitions continue.
-	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Only in force_membership: the newest known memberships of the recipient's groups.
-	Groups        []*GroupRecord `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,13 +2428,6 @@ func (x *LostNodes) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *LostNodes) GetGroups() []*GroupRecord {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
 }
 
 // ForcedGroup has the highest term and the highest log or membership index of a group's surviving replicas.
@@ -2714,6 +2727,8 @@ type ControlMessage struct {
 	StoreLocation string `protobuf:"bytes,7,opt,name=store_location,json=storeLocation,proto3" json:"store_location,omitempty"`
 	// In the response to a probe with joining_node_id, unless that node must read the store to join.
 	JoinPermit *JoinPermit `protobuf:"bytes,8,opt,name=join_permit,json=joinPermit,proto3" json:"join_permit,omitempty"`
+	// The newest clusterformat.Version that the sender supports. 0 up to release 0.4.0.
+	SupportedFormatVersion uint32 `protobuf:"varint,9,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*ControlMessage_Report
@@ -2723,7 +2738,6 @@ type ControlMessage struct {
 	//	*ControlMessage_FenceNotice
 	//	*ControlMessage_Probe
 	//	*ControlMessage_ForceGroups
-	//	*ControlMessage_ForceMembership
 	//	*ControlMessage_ReadIndexPages
 	//	*ControlMessage_ReadCachedCommits
 	//	*ControlMessage_CachedCommits
@@ -2739,6 +2753,8 @@ type ControlMessage struct {
 	//	*ControlMessage_GetSettings
 	//	*ControlMessage_ChangeSettings
 	//	*ControlMessage_ClusterSettings
+	//	*ControlMessage_FinalizeUpgrade
+	//	*ControlMessage_Finalization
 	Content       isControlMessage_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2830,6 +2846,13 @@ func (x *ControlMessage) GetJoinPermit() *JoinPermit {
 	return nil
 }
 
+func (x *ControlMessage) GetSupportedFormatVersion() uint32 {
+	if x != nil {
+		return x.SupportedFormatVersion
+	}
+	return 0
+}
+
 func (x *ControlMessage) GetContent() isControlMessage_Content {
 	if x != nil {
 		return x.Content
@@ -2895,15 +2918,6 @@ func (x *ControlMessage) GetForceGroups() *LostNodes {
 	if x != nil {
 		if x, ok := x.Content.(*ControlMessage_ForceGroups); ok {
 			return x.ForceGroups
-		}
-	}
-	return nil
-}
-
-func (x *ControlMessage) GetForceMembership() *LostNodes {
-	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_ForceMembership); ok {
-			return x.ForceMembership
 		}
 	}
 	return nil
@@ -3044,6 +3058,24 @@ func (x *ControlMessage) GetClusterSettings() *qcommitv1.ClusterSettings {
 	return nil
 }
 
+func (x *ControlMessage) GetFinalizeUpgrade() *qcommitv1.FinalizeUpgradeRequest {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetFinalization() *qcommitv1.FinalizeUpgradeResponse {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_Finalization); ok {
+			return x.Finalization
+		}
+	}
+	return nil
+}
+
 type isControlMessage_Content interface {
 	isControlMessage_Content()
 }
@@ -3076,11 +3108,6 @@ type ControlMessage_Probe struct {
 
 type ControlMessage_ForceGroups struct {
 	ForceGroups *LostNodes `protobuf:"bytes,72,opt,name=force_groups,json=forceGroups,proto3,oneof"`
-}
-
-type ControlMessage_ForceMembership struct {
-	// The force_groups of release 0.3, which compares no logs.
-	ForceMembership *LostNodes `protobuf:"bytes,15,opt,name=force_membership,json=forceMembership,proto3,oneof"`
 }
 
 type ControlMessage_ReadIndexPages struct {
@@ -3150,6 +3177,14 @@ type ControlMessage_ClusterSettings struct {
 	ClusterSettings *qcommitv1.ClusterSettings `protobuf:"bytes,42,opt,name=cluster_settings,json=clusterSettings,proto3,oneof"`
 }
 
+type ControlMessage_FinalizeUpgrade struct {
+	FinalizeUpgrade *qcommitv1.FinalizeUpgradeRequest `protobuf:"bytes,43,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
+type ControlMessage_Finalization struct {
+	Finalization *qcommitv1.FinalizeUpgradeResponse `protobuf:"bytes,44,opt,name=finalization,proto3,oneof"`
+}
+
 func (*ControlMessage_Report) isControlMessage_Content() {}
 
 func (*ControlMessage_ReportReply) isControlMessage_Content() {}
@@ -3163,8 +3198,6 @@ func (*ControlMessage_FenceNotice) isControlMessage_Content() {}
 func (*ControlMessage_Probe) isControlMessage_Content() {}
 
 func (*ControlMessage_ForceGroups) isControlMessage_Content() {}
-
-func (*ControlMessage_ForceMembership) isControlMessage_Content() {}
 
 func (*ControlMessage_ReadIndexPages) isControlMessage_Content() {}
 
@@ -3195,6 +3228,10 @@ func (*ControlMessage_GetSettings) isControlMessage_Content() {}
 func (*ControlMessage_ChangeSettings) isControlMessage_Content() {}
 
 func (*ControlMessage_ClusterSettings) isControlMessage_Content() {}
+
+func (*ControlMessage_FinalizeUpgrade) isControlMessage_Content() {}
+
+func (*ControlMessage_Finalization) isControlMessage_Content() {}
 
 type CachedCommits_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3297,7 +3334,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fis_saturated\x18\r \x01(\bR\visSaturated\"S\n" +
 	"\x11ErasureCheckpoint\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12*\n" +
-	"\x11clean_duration_ms\x18\x02 \x01(\x03R\x0fcleanDurationMs\"\xc3\x05\n" +
+	"\x11clean_duration_ms\x18\x02 \x01(\x03R\x0fcleanDurationMs\"\xfb\x05\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -3314,7 +3351,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x12is_split_requested\x18\b \x01(\bR\x10isSplitRequested\x120\n" +
 	"\x14pending_erasure_time\x18\x14 \x01(\x03R\x12pendingErasureTime\x127\n" +
 	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
-	"\x15bucket_format_version\x18P \x01(\rR\x13bucketFormatVersion\x12:\n" +
+	"\x15active_format_version\x18P \x01(\rR\x13activeFormatVersion\x126\n" +
+	"\x17prepared_format_version\x18Q \x01(\rR\x15preparedFormatVersion\x12:\n" +
 	"\x19erase_transition_end_time\x18\x8c\x01 \x01(\x03R\x16eraseTransitionEndTime\x12<\n" +
 	"\x1aprevious_erase_deadline_ms\x18\x8d\x01 \x01(\x03R\x17previousEraseDeadlineMs\x12O\n" +
 	"\x11ancestor_erasures\x18\x96\x01 \x03(\v2!.qcommit.internal.AncestorErasureR\x10ancestorErasures\"p\n" +
@@ -3424,7 +3462,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xfe\b\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xe9\t\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -3448,8 +3486,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x127\n" +
 	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\x12 \n" +
-	"\vutilization\x18d \x01(\x01R\vutilization\x129\n" +
-	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\x12\x18\n" +
+	"\vutilization\x18d \x01(\x01R\vutilization\x128\n" +
+	"\x18supported_format_version\x18P \x01(\rR\x16supportedFormatVersion\x126\n" +
+	"\x17prepared_format_version\x18Q \x01(\rR\x15preparedFormatVersion\x122\n" +
+	"\x15active_format_version\x18R \x01(\rR\x13activeFormatVersion\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12(\n" +
 	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +
 	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\x12*\n" +
@@ -3493,7 +3533,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"Invitation\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x90\x02\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xdf\x01\n" +
 	"\tLostNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12B\n" +
@@ -3501,8 +3541,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x14groups_without_store\x18\x06 \x03(\x06R\x12groupsWithoutStore\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\x125\n" +
-	"\x06groups\x18\x03 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"t\n" +
+	"generationJ\x04\b\x03\x10\x04\"t\n" +
 	"\vForcedGroup\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12!\n" +
@@ -3530,7 +3569,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xef\x0e\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x81\x10\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3544,7 +3583,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"responseId\x12%\n" +
 	"\x0estore_location\x18\a \x01(\tR\rstoreLocation\x12=\n" +
 	"\vjoin_permit\x18\b \x01(\v2\x1c.qcommit.internal.JoinPermitR\n" +
-	"joinPermit\x126\n" +
+	"joinPermit\x128\n" +
+	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x126\n" +
 	"\x06report\x18\n" +
 	" \x01(\v2\x1c.qcommit.internal.NodeReportH\x00R\x06report\x12B\n" +
 	"\freport_reply\x18\v \x01(\v2\x1d.qcommit.internal.ReportReplyH\x00R\vreportReply\x12>\n" +
@@ -3554,8 +3594,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x05error\x18\r \x01(\v2\x1e.qcommit.internal.ControlErrorH\x00R\x05error\x12B\n" +
 	"\ffence_notice\x18< \x01(\v2\x1d.qcommit.internal.FenceNoticeH\x00R\vfenceNotice\x126\n" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12@\n" +
-	"\fforce_groups\x18H \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\vforceGroups\x12H\n" +
-	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12O\n" +
+	"\fforce_groups\x18H \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\vforceGroups\x12O\n" +
 	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12X\n" +
 	"\x13read_cached_commits\x184 \x01(\v2&.qcommit.internal.CachedCommitsRequestH\x00R\x11readCachedCommits\x12H\n" +
 	"\x0ecached_commits\x185 \x01(\v2\x1f.qcommit.internal.CachedCommitsH\x00R\rcachedCommits\x12@\n" +
@@ -3574,8 +3613,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x15decommission_progress\x18\x15 \x01(\v2 .qcommit.v1.DecommissionResponseH\x00R\x14decommissionProgress\x12I\n" +
 	"\fget_settings\x18( \x01(\v2$.qcommit.internal.GetSettingsRequestH\x00R\vgetSettings\x12L\n" +
 	"\x0fchange_settings\x18) \x01(\v2!.qcommit.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x12H\n" +
-	"\x10cluster_settings\x18* \x01(\v2\x1b.qcommit.v1.ClusterSettingsH\x00R\x0fclusterSettingsB\t\n" +
-	"\acontent*o\n" +
+	"\x10cluster_settings\x18* \x01(\v2\x1b.qcommit.v1.ClusterSettingsH\x00R\x0fclusterSettings\x12O\n" +
+	"\x10finalize_upgrade\x18+ \x01(\v2\".qcommit.v1.FinalizeUpgradeRequestH\x00R\x0ffinalizeUpgrade\x12I\n" +
+	"\ffinalization\x18, \x01(\v2#.qcommit.v1.FinalizeUpgradeResponseH\x00R\ffinalizationB\t\n" +
+	"\acontentJ\x04\b\x0f\x10\x10*o\n" +
 	"\tNodeState\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\b\n" +
@@ -3609,52 +3650,54 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_qcommit_internal_controller_proto_goTypes = []any{
-	(NodeState)(0),                          // 0: qcommit.internal.NodeState
-	(BucketState)(0),                        // 1: qcommit.internal.BucketState
-	(AbandonmentStep)(0),                    // 2: qcommit.internal.AbandonmentStep
-	(*NodeRecord)(nil),                      // 3: qcommit.internal.NodeRecord
-	(*ErasureCheckpoint)(nil),               // 4: qcommit.internal.ErasureCheckpoint
-	(*GroupRecord)(nil),                     // 5: qcommit.internal.GroupRecord
-	(*AncestorErasure)(nil),                 // 6: qcommit.internal.AncestorErasure
-	(*StoredSettings)(nil),                  // 7: qcommit.internal.StoredSettings
-	(*SettingFlags)(nil),                    // 8: qcommit.internal.SettingFlags
-	(*MapUpdate)(nil),                       // 9: qcommit.internal.MapUpdate
-	(*BootstrapPlan)(nil),                   // 10: qcommit.internal.BootstrapPlan
-	(*ClusterRecord)(nil),                   // 11: qcommit.internal.ClusterRecord
-	(*FenceState)(nil),                      // 12: qcommit.internal.FenceState
-	(*FenceNotice)(nil),                     // 13: qcommit.internal.FenceNotice
-	(*GroupReport)(nil),                     // 14: qcommit.internal.GroupReport
-	(*LatencySummary)(nil),                  // 15: qcommit.internal.LatencySummary
-	(*NodeLatency)(nil),                     // 16: qcommit.internal.NodeLatency
-	(*NodeReport)(nil),                      // 17: qcommit.internal.NodeReport
-	(*ProcessReport)(nil),                   // 18: qcommit.internal.ProcessReport
-	(*LeaderHint)(nil),                      // 19: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 20: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 21: qcommit.internal.ProbeRequest
-	(*JoinPermit)(nil),                      // 22: qcommit.internal.JoinPermit
-	(*GetSettingsRequest)(nil),              // 23: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 24: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 25: qcommit.internal.LostNodes
-	(*ForcedGroup)(nil),                     // 26: qcommit.internal.ForcedGroup
-	(*IndexPagesRequest)(nil),               // 27: qcommit.internal.IndexPagesRequest
-	(*CachedCommitsRequest)(nil),            // 28: qcommit.internal.CachedCommitsRequest
-	(*CachedCommits)(nil),                   // 29: qcommit.internal.CachedCommits
-	(*ControlError)(nil),                    // 30: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 31: qcommit.internal.ControlMessage
-	(*CachedCommits_Commit)(nil),            // 32: qcommit.internal.CachedCommits.Commit
-	(*replicationpb.Membership)(nil),        // 33: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 34: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 35: qcommit.v1.PartitionUsage
-	(*formatpb.PartitionRange)(nil),         // 36: qcommit.internal.PartitionRange
-	(*qcommitv1.BucketDamage)(nil),          // 37: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),            // 38: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),      // 39: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 40: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 41: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 42: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 43: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 44: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 45: qcommit.v1.ChangeSettingsRequest
+	(NodeState)(0),                            // 0: qcommit.internal.NodeState
+	(BucketState)(0),                          // 1: qcommit.internal.BucketState
+	(AbandonmentStep)(0),                      // 2: qcommit.internal.AbandonmentStep
+	(*NodeRecord)(nil),                        // 3: qcommit.internal.NodeRecord
+	(*ErasureCheckpoint)(nil),                 // 4: qcommit.internal.ErasureCheckpoint
+	(*GroupRecord)(nil),                       // 5: qcommit.internal.GroupRecord
+	(*AncestorErasure)(nil),                   // 6: qcommit.internal.AncestorErasure
+	(*StoredSettings)(nil),                    // 7: qcommit.internal.StoredSettings
+	(*SettingFlags)(nil),                      // 8: qcommit.internal.SettingFlags
+	(*MapUpdate)(nil),                         // 9: qcommit.internal.MapUpdate
+	(*BootstrapPlan)(nil),                     // 10: qcommit.internal.BootstrapPlan
+	(*ClusterRecord)(nil),                     // 11: qcommit.internal.ClusterRecord
+	(*FenceState)(nil),                        // 12: qcommit.internal.FenceState
+	(*FenceNotice)(nil),                       // 13: qcommit.internal.FenceNotice
+	(*GroupReport)(nil),                       // 14: qcommit.internal.GroupReport
+	(*LatencySummary)(nil),                    // 15: qcommit.internal.LatencySummary
+	(*NodeLatency)(nil),                       // 16: qcommit.internal.NodeLatency
+	(*NodeReport)(nil),                        // 17: qcommit.internal.NodeReport
+	(*ProcessReport)(nil),                     // 18: qcommit.internal.ProcessReport
+	(*LeaderHint)(nil),                        // 19: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                       // 20: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                      // 21: qcommit.internal.ProbeRequest
+	(*JoinPermit)(nil),                        // 22: qcommit.internal.JoinPermit
+	(*GetSettingsRequest)(nil),                // 23: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                        // 24: qcommit.internal.Invitation
+	(*LostNodes)(nil),                         // 25: qcommit.internal.LostNodes
+	(*ForcedGroup)(nil),                       // 26: qcommit.internal.ForcedGroup
+	(*IndexPagesRequest)(nil),                 // 27: qcommit.internal.IndexPagesRequest
+	(*CachedCommitsRequest)(nil),              // 28: qcommit.internal.CachedCommitsRequest
+	(*CachedCommits)(nil),                     // 29: qcommit.internal.CachedCommits
+	(*ControlError)(nil),                      // 30: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                    // 31: qcommit.internal.ControlMessage
+	(*CachedCommits_Commit)(nil),              // 32: qcommit.internal.CachedCommits.Commit
+	(*replicationpb.Membership)(nil),          // 33: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),         // 34: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),          // 35: qcommit.v1.PartitionUsage
+	(*formatpb.PartitionRange)(nil),           // 36: qcommit.internal.PartitionRange
+	(*qcommitv1.BucketDamage)(nil),            // 37: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),              // 38: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),        // 39: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),                // 40: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),        // 41: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),     // 42: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),           // 43: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),    // 44: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil),   // 45: qcommit.v1.ChangeSettingsRequest
+	(*qcommitv1.FinalizeUpgradeRequest)(nil),  // 46: qcommit.v1.FinalizeUpgradeRequest
+	(*qcommitv1.FinalizeUpgradeResponse)(nil), // 47: qcommit.v1.FinalizeUpgradeResponse
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
@@ -3690,32 +3733,32 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	1,  // 30: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
 	11, // 31: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
 	26, // 32: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
-	5,  // 33: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	40, // 34: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	32, // 35: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
-	22, // 36: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	17, // 37: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	20, // 38: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	24, // 39: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	30, // 40: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	13, // 41: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	21, // 42: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	25, // 43: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
-	25, // 44: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	27, // 45: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	28, // 46: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
-	29, // 47: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
-	5,  // 48: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	2,  // 49: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	41, // 50: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	42, // 51: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	5,  // 52: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	25, // 53: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	43, // 54: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	44, // 55: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	23, // 56: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	45, // 57: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	34, // 58: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	40, // 33: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	32, // 34: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
+	22, // 35: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	17, // 36: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	20, // 37: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	24, // 38: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	30, // 39: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	13, // 40: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	21, // 41: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	25, // 42: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
+	27, // 43: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	28, // 44: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
+	29, // 45: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
+	5,  // 46: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	2,  // 47: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	41, // 48: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	42, // 49: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	5,  // 50: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	25, // 51: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	43, // 52: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	44, // 53: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	23, // 54: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	45, // 55: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	34, // 56: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	46, // 57: qcommit.internal.ControlMessage.finalize_upgrade:type_name -> qcommit.v1.FinalizeUpgradeRequest
+	47, // 58: qcommit.internal.ControlMessage.finalization:type_name -> qcommit.v1.FinalizeUpgradeResponse
 	59, // [59:59] is the sub-list for method output_type
 	59, // [59:59] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
@@ -3736,7 +3779,6 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_FenceNotice)(nil),
 		(*ControlMessage_Probe)(nil),
 		(*ControlMessage_ForceGroups)(nil),
-		(*ControlMessage_ForceMembership)(nil),
 		(*ControlMessage_ReadIndexPages)(nil),
 		(*ControlMessage_ReadCachedCommits)(nil),
 		(*ControlMessage_CachedCommits)(nil),
@@ -3752,6 +3794,8 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_GetSettings)(nil),
 		(*ControlMessage_ChangeSettings)(nil),
 		(*ControlMessage_ClusterSettings)(nil),
+		(*ControlMessage_FinalizeUpgrade)(nil),
+		(*ControlMessage_Finalization)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -92,7 +92,8 @@ func (m *GroupRecord) CloneVT() *GroupRecord {
 	r.Membership = m.Membership.CloneVT()
 	r.IsSplitRequested = m.IsSplitRequested
 	r.PendingErasureTime = m.PendingErasureTime
-	r.BucketFormatVersion = m.BucketFormatVersion
+	r.ActiveFormatVersion = m.ActiveFormatVersion
+	r.PreparedFormatVersion = m.PreparedFormatVersion
 	r.EraseTransitionEndTime = m.EraseTransitionEndTime
 	r.PreviousEraseDeadlineMs = m.PreviousEraseDeadlineMs
 	if rhs := m.TargetNodeIds; rhs != nil {
@@ -506,7 +507,9 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.SettingFlags = m.SettingFlags.CloneVT()
 	r.Latency = m.Latency.CloneVT()
 	r.Utilization = m.Utilization
-	r.MaxBucketFormatVersion = m.MaxBucketFormatVersion
+	r.SupportedFormatVersion = m.SupportedFormatVersion
+	r.PreparedFormatVersion = m.PreparedFormatVersion
+	r.ActiveFormatVersion = m.ActiveFormatVersion
 	r.Version = m.Version
 	r.StoreReadError = m.StoreReadError
 	r.Process = m.Process.CloneVT()
@@ -730,13 +733,6 @@ func (m *LostNodes) CloneVT() *LostNodes {
 		copy(tmpContainer, rhs)
 		r.GroupsWithoutStore = tmpContainer
 	}
-	if rhs := m.Groups; rhs != nil {
-		tmpContainer := make([]*GroupRecord, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Groups = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -888,6 +884,7 @@ func (m *ControlMessage) CloneVT() *ControlMessage {
 	r.ResponseId = m.ResponseId
 	r.StoreLocation = m.StoreLocation
 	r.JoinPermit = m.JoinPermit.CloneVT()
+	r.SupportedFormatVersion = m.SupportedFormatVersion
 	if m.Content != nil {
 		r.Content = m.Content.(interface {
 			CloneVT() isControlMessage_Content
@@ -964,15 +961,6 @@ func (m *ControlMessage_ForceGroups) CloneVT() isControlMessage_Content {
 	}
 	r := new(ControlMessage_ForceGroups)
 	r.ForceGroups = m.ForceGroups.CloneVT()
-	return r
-}
-
-func (m *ControlMessage_ForceMembership) CloneVT() isControlMessage_Content {
-	if m == nil {
-		return (*ControlMessage_ForceMembership)(nil)
-	}
-	r := new(ControlMessage_ForceMembership)
-	r.ForceMembership = m.ForceMembership.CloneVT()
 	return r
 }
 
@@ -1158,6 +1146,40 @@ func (m *ControlMessage_ClusterSettings) CloneVT() isControlMessage_Content {
 			r.ClusterSettings = vtpb.CloneVT()
 		} else {
 			r.ClusterSettings = proto.Clone(rhs).(*qcommitv1.ClusterSettings)
+		}
+	}
+	return r
+}
+
+func (m *ControlMessage_FinalizeUpgrade) CloneVT() isControlMessage_Content {
+	if m == nil {
+		return (*ControlMessage_FinalizeUpgrade)(nil)
+	}
+	r := new(ControlMessage_FinalizeUpgrade)
+	if rhs := m.FinalizeUpgrade; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *qcommitv1.FinalizeUpgradeRequest
+		}); ok {
+			r.FinalizeUpgrade = vtpb.CloneVT()
+		} else {
+			r.FinalizeUpgrade = proto.Clone(rhs).(*qcommitv1.FinalizeUpgradeRequest)
+		}
+	}
+	return r
+}
+
+func (m *ControlMessage_Finalization) CloneVT() isControlMessage_Content {
+	if m == nil {
+		return (*ControlMessage_Finalization)(nil)
+	}
+	r := new(ControlMessage_Finalization)
+	if rhs := m.Finalization; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *qcommitv1.FinalizeUpgradeResponse
+		}); ok {
+			r.Finalization = vtpb.CloneVT()
+		} else {
+			r.Finalization = proto.Clone(rhs).(*qcommitv1.FinalizeUpgradeResponse)
 		}
 	}
 	return r
@@ -1412,8 +1434,15 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
-	if m.BucketFormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketFormatVersion))
+	if m.PreparedFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedFormatVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ActiveFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveFormatVersion))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -2676,8 +2705,22 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.MaxBucketFormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBucketFormatVersion))
+	if m.ActiveFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveFormatVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.PreparedFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedFormatVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.SupportedFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedFormatVersion))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -3319,18 +3362,6 @@ func (m *LostNodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if len(m.Groups) > 0 {
-		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
 	if m.MapEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
 		i--
@@ -3689,6 +3720,11 @@ func (m *ControlMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SupportedFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedFormatVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.JoinPermit != nil {
 		size, err := m.JoinPermit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3857,29 +3893,6 @@ func (m *ControlMessage_Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x72
-	}
-	return len(dAtA) - i, nil
-}
-func (m *ControlMessage_ForceMembership) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControlMessage_ForceMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ForceMembership != nil {
-		size, err := m.ForceMembership.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7a
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x7a
 	}
 	return len(dAtA) - i, nil
 }
@@ -4198,6 +4211,84 @@ func (m *ControlMessage_ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (in
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlMessage_FinalizeUpgrade) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlMessage_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FinalizeUpgrade != nil {
+		if vtmsg, ok := interface{}(m.FinalizeUpgrade).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FinalizeUpgrade)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
+func (m *ControlMessage_Finalization) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlMessage_Finalization) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Finalization != nil {
+		if vtmsg, ok := interface{}(m.Finalization).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Finalization)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControlMessage_ReadIndexPages) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4506,8 +4597,11 @@ func (m *GroupRecord) SizeVT() (n int) {
 	if m.PendingErasureTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingErasureTime))
 	}
-	if m.BucketFormatVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BucketFormatVersion))
+	if m.ActiveFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveFormatVersion))
+	}
+	if m.PreparedFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreparedFormatVersion))
 	}
 	if m.HomeNodeId != 0 {
 		n += 10
@@ -5005,8 +5099,14 @@ func (m *NodeReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.MaxBucketFormatVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxBucketFormatVersion))
+	if m.SupportedFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedFormatVersion))
+	}
+	if m.PreparedFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreparedFormatVersion))
+	}
+	if m.ActiveFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveFormatVersion))
 	}
 	l = len(m.Version)
 	if l > 0 {
@@ -5217,12 +5317,6 @@ func (m *LostNodes) SizeVT() (n int) {
 	if m.MapEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
 	}
-	if len(m.Groups) > 0 {
-		for _, e := range m.Groups {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if len(m.ForcedGroups) > 0 {
 		for _, e := range m.ForcedGroups {
 			l = e.SizeVT()
@@ -5390,6 +5484,9 @@ func (m *ControlMessage) SizeVT() (n int) {
 		l = m.JoinPermit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SupportedFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedFormatVersion))
+	}
 	if vtmsg, ok := m.Content.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
@@ -5461,20 +5558,6 @@ func (m *ControlMessage_Probe) SizeVT() (n int) {
 	_ = l
 	if m.Probe != nil {
 		l = m.Probe.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
-	return n
-}
-func (m *ControlMessage_ForceMembership) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ForceMembership != nil {
-		l = m.ForceMembership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -5636,6 +5719,46 @@ func (m *ControlMessage_ClusterSettings) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.ClusterSettings)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *ControlMessage_FinalizeUpgrade) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FinalizeUpgrade != nil {
+		if size, ok := interface{}(m.FinalizeUpgrade).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FinalizeUpgrade)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *ControlMessage_Finalization) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Finalization != nil {
+		if size, ok := interface{}(m.Finalization).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Finalization)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
@@ -6465,9 +6588,9 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BucketFormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormatVersion", wireType)
 			}
-			m.BucketFormatVersion = 0
+			m.ActiveFormatVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6477,7 +6600,26 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketFormatVersion |= uint32(b&0x7F) << shift
+				m.ActiveFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedFormatVersion", wireType)
+			}
+			m.PreparedFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9635,9 +9777,9 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxBucketFormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedFormatVersion", wireType)
 			}
-			m.MaxBucketFormatVersion = 0
+			m.SupportedFormatVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9647,7 +9789,45 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxBucketFormatVersion |= uint32(b&0x7F) << shift
+				m.SupportedFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedFormatVersion", wireType)
+			}
+			m.PreparedFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormatVersion", wireType)
+			}
+			m.ActiveFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10862,40 +11042,6 @@ func (m *LostNodes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Groups = append(m.Groups, &GroupRecord{})
-			if err := m.Groups[len(m.Groups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForcedGroups", wireType)
@@ -11906,6 +12052,25 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedFormatVersion", wireType)
+			}
+			m.SupportedFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Report", wireType)
@@ -12109,47 +12274,6 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Content = &ControlMessage_Probe{Probe: v}
-			}
-			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForceMembership", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Content.(*ControlMessage_ForceMembership); ok {
-				if err := oneof.ForceMembership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &LostNodes{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Content = &ControlMessage_ForceMembership{ForceMembership: v}
 			}
 			iNdEx = postIndex
 		case 16:
@@ -12615,6 +12739,120 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				m.Content = &ControlMessage_ClusterSettings{ClusterSettings: v}
+			}
+			iNdEx = postIndex
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Content.(*ControlMessage_FinalizeUpgrade); ok {
+				if unmarshal, ok := interface{}(oneof.FinalizeUpgrade).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.FinalizeUpgrade); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &qcommitv1.FinalizeUpgradeRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Content = &ControlMessage_FinalizeUpgrade{FinalizeUpgrade: v}
+			}
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Finalization", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Content.(*ControlMessage_Finalization); ok {
+				if unmarshal, ok := interface{}(oneof.Finalization).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Finalization); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &qcommitv1.FinalizeUpgradeResponse{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Content = &ControlMessage_Finalization{Finalization: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -13673,9 +13911,9 @@ func (m *GroupRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BucketFormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormatVersion", wireType)
 			}
-			m.BucketFormatVersion = 0
+			m.ActiveFormatVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13685,7 +13923,26 @@ func (m *GroupRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketFormatVersion |= uint32(b&0x7F) << shift
+				m.ActiveFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedFormatVersion", wireType)
+			}
+			m.PreparedFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16894,9 +17151,9 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxBucketFormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedFormatVersion", wireType)
 			}
-			m.MaxBucketFormatVersion = 0
+			m.SupportedFormatVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16906,7 +17163,45 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxBucketFormatVersion |= uint32(b&0x7F) << shift
+				m.SupportedFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedFormatVersion", wireType)
+			}
+			m.PreparedFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormatVersion", wireType)
+			}
+			m.ActiveFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18153,40 +18448,6 @@ func (m *LostNodes) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Groups = append(m.Groups, &GroupRecord{})
-			if err := m.Groups[len(m.Groups)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForcedGroups", wireType)
@@ -19203,6 +19464,25 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedFormatVersion", wireType)
+			}
+			m.SupportedFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Report", wireType)
@@ -19406,47 +19686,6 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Content = &ControlMessage_Probe{Probe: v}
-			}
-			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForceMembership", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Content.(*ControlMessage_ForceMembership); ok {
-				if err := oneof.ForceMembership.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &LostNodes{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Content = &ControlMessage_ForceMembership{ForceMembership: v}
 			}
 			iNdEx = postIndex
 		case 16:
@@ -19912,6 +20151,120 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Content = &ControlMessage_ClusterSettings{ClusterSettings: v}
+			}
+			iNdEx = postIndex
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Content.(*ControlMessage_FinalizeUpgrade); ok {
+				if unmarshal, ok := interface{}(oneof.FinalizeUpgrade).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.FinalizeUpgrade); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &qcommitv1.FinalizeUpgradeRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Content = &ControlMessage_FinalizeUpgrade{FinalizeUpgrade: v}
+			}
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Finalization", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Content.(*ControlMessage_Finalization); ok {
+				if unmarshal, ok := interface{}(oneof.Finalization).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Finalization); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &qcommitv1.FinalizeUpgradeResponse{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Content = &ControlMessage_Finalization{Finalization: v}
 			}
 			iNdEx = postIndex
 		case 50:

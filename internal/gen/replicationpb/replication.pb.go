@@ -81,9 +81,12 @@ func (ExclusionMessage_Type) EnumDescriptor() ([]byte, []int) {
 
 // Identity is stored in the WAL, so that a node without its WAL is a new node.
 type Identity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	NodeId        uint64                 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The clusterformat.Version that a binary must support to use this log. 1 stands for every version up to 4.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The cluster's active format version, or 0.
+	ActiveFormatVersion uint32 `protobuf:"varint,4,opt,name=active_format_version,json=activeFormatVersion,proto3" json:"active_format_version,omitempty"`
+	NodeId              uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// 0 until the node is initialized or has joined.
 	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -123,6 +126,13 @@ func (*Identity) Descriptor() ([]byte, []int) {
 func (x *Identity) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Identity) GetActiveFormatVersion() uint32 {
+	if x != nil {
+		return x.ActiveFormatVersion
 	}
 	return 0
 }
@@ -1475,9 +1485,10 @@ var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\n" +
-	"\"qcommit/internal/replication.proto\x12\x10qcommit.internal\"i\n" +
+	"\"qcommit/internal/replication.proto\x12\x10qcommit.internal\"\x9d\x01\n" +
 	"\bIdentity\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
+	"\x15active_format_version\x18\x04 \x01(\rR\x13activeFormatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"?\n" +

@@ -28,6 +28,7 @@ func (m *Identity) CloneVT() *Identity {
 	}
 	r := new(Identity)
 	r.FormatVersion = m.FormatVersion
+	r.ActiveFormatVersion = m.ActiveFormatVersion
 	r.NodeId = m.NodeId
 	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
@@ -468,6 +469,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActiveFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveFormatVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ClusterId != 0 {
 		i -= 8
@@ -1683,6 +1689,9 @@ func (m *Identity) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
+	if m.ActiveFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveFormatVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2225,6 +2234,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormatVersion", wireType)
+			}
+			m.ActiveFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4983,6 +5011,25 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormatVersion", wireType)
+			}
+			m.ActiveFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,8 +197,7 @@ func serve(
 ) error {
 	agent := running.Agent()
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
-	options.IsCursorFormatEnabled = agent.IsCursorFormatEnabled
-	options.MayHaveFirstReleaseNode = agent.MayHaveFirstReleaseNode
+	options.IsCursorFormatEnabled = func() bool { return true }
 	options.Leaderships = running.Leaderships()
 	options.Admin = controller.NewAdminServer(agent)
 	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }
