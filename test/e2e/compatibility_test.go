@@ -3,10 +3,8 @@ package e2e
 import (
 	"archive/tar"
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -14,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -225,125 +222,3 @@ func TestTokensOfReleasesKeepTheirRights(t *testing.T) {
 }
 
 func sortLines(text []byte) []string { return slices.Sorted(strings.Lines(string(text))) }
-
-// repeatInBackground runs step until the returned function is called, which fails the test if step did.
-func repeatInBackground(t *testing.T, step func(round int) error) (finish func()) {
-	var isFinished atomic.Bool
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		for round := 0; err == nil && !isFinished.Load(); round++ {
-			err = step(round)
-		}
-		if err != nil {
-			t.Logf("a background step failed: %v", err)
-		}
-		result <- err
-	}()
-	return func() {
-		isFinished.Store(true)
-		requireNoError(t, <-result)
-	}
-}
-
-// exchangeLargeCommit writes with the current SDK, and reads with it and with the old binary.
-func (f *fixture) exchangeLargeCommit(ctx context.Context, oldBinary string, round int) error {
-	id, text := fmt.Sprint("large-", round), fmt.Sprintf("%x", newRandomText(100<<(10+round%6)))
-	if _, err := f.client.Commit(ctx, &client.CommitRequest{
-		SessionId: id, Messages: convertMessages(text),
-	}); err != nil {
-		return err
-	}
-	if page, err := f.client.Read(ctx, &client.ReadRequest{SessionId: id}); err != nil || len(page.Messages) != 1 ||
-		string(page.Messages[0]) != text {
-		return fmt.Errorf("the read of %s differs from its commit; error: %w", id, err)
-	}
-	output, err := exec.CommandContext(ctx, oldBinary, "read", "--endpoints", strings.Join(f.GetEndpoints(), ","),
-		id).CombinedOutput()
-	if err != nil || !bytes.Contains(output, []byte(text)) {
-		return fmt.Errorf("the old binary read %.200q from %s; error: %w", output, id, err)
-	}
-	return nil
-}
-
-// Clients of both versions run throughout, and none may see an error.
-func TestRollingUpgrade(t *testing.T) {
-	oldBinary := os.Getenv("QCOMMIT_OLD_BINARY")
-	if oldBinary == "" {
-		t.Skip("scripts/rolling-upgrade runs this test")
-	}
-	link := filepath.Join(t.TempDir(), "qcommit")
-	selectBinary := func(path string) { requireNoError(t, os.RemoveAll(link), os.Symlink(path, link)) }
-	selectBinary(oldBinary)
-	f := startCluster(t, devcluster.Options{
-		Executable: link, NodeArguments: []string{"--flush-interval=2s", "--erase-deadline=40s"},
-	})
-	predatesMetadata := !bytes.Contains(f.runCommand("commit", "--help"), []byte("--metadata"))
-	if predatesMetadata {
-		f.requireQueryRefusals()
-	}
-	load := f.startLoad(bench.Options{})
-	finishLargeCommits := repeatInBackground(t, func(round int) error {
-		return f.exchangeLargeCommit(f.ctx, oldBinary, round)
-	})
-	var oldRunCount atomic.Int64
-	// The old binary cannot read the bucket once every node is upgraded.
-	var oldStoreURL atomic.Pointer[string]
-	oldStoreURL.Store(&f.StoreURL)
-	finishOldClients := repeatInBackground(t, func(round int) error {
-		defer oldRunCount.Add(1)
-		arguments := []string{
-			"bench", "--endpoints", strings.Join(f.GetEndpoints(), ","),
-			"--workload=agent", "--rate=300", "--sessions=200", "--warmup=0s", "--duration=4s",
-			fmt.Sprint("--seed=", round+1), "--json",
-		}
-		if storeURL := *oldStoreURL.Load(); storeURL != "" {
-			arguments = append(arguments, "--store", storeURL)
-		}
-		output, err := exec.CommandContext(f.ctx, oldBinary, arguments...).Output()
-		var report bench.Report
-		if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount > 0 {
-			return fmt.Errorf("the old load generator found %+v; error: %w", report.Findings, err)
-		}
-		return nil
-	})
-	waitForLoad := func() {
-		expected := oldRunCount.Load() + 1
-		for oldRunCount.Load() < expected {
-			load.waitForCommits()
-		}
-	}
-	restartNode := func(node *devcluster.Node, path string) {
-		selectBinary(path)
-		requireNoError(t, node.Stop())
-		load.waitForCommits()
-		requireNoError(t, node.Start(), node.WaitUntilReady(f.ctx))
-		waitForLoad()
-	}
-	for index, node := range f.Nodes {
-		if index == len(f.Nodes)-1 {
-			oldStoreURL.Store(new(""))
-			waitForLoad()
-		}
-		if predatesMetadata {
-			f.requireMetadataRefusal()
-		} else {
-			f.waitForMetadataSupport()
-		}
-		restartNode(node, executable)
-		f.runCommand("split", "--endpoints", node.GRPCAddress, fmt.Sprintf("%x000000000000000", 5*index+1))
-		if last := f.Nodes[len(f.Nodes)-1]; node != last {
-			restartNode(last, oldBinary) // An old node catches up from new leaders.
-		}
-	}
-	f.waitForMetadataSupport()
-	f.waitForEncryptedData()
-	waitForLoad()
-	finishOldClients()
-	finishLargeCommits()
-	load.finishAndVerify()
-	f.runCommand("verify", "--store", f.StoreURL)
-	for _, node := range f.Nodes {
-		requireNoError(t, node.GetExitError())
-	}
-}

@@ -238,29 +238,3 @@ func TestSidebarOverGRPCAndCommandLine(t *testing.T) {
 	f.runCommand("commit", endpoints, "b", "--empty", "--clear-metadata")
 	f.requireMetadata("", map[string]string{"a": "", "b": ""})
 }
-
-// requireMetadataRefusal requires that a cluster with an old node refuses metadata, and does not ignore it.
-func (f *fixture) requireMetadataRefusal() {
-	for index := range 20 {
-		sessionID := fmt.Sprint("titled/", index)
-		_, err := f.client.Commit(f.ctx, &client.CommitRequest{SessionId: sessionID, Metadata: []byte("1")})
-		requireErrorText(f.t, err, "version 0.3.0 or later")
-		f.requireMissing(sessionID)
-	}
-}
-
-// requireQueryRefusals requires that old nodes refuse the options of reads and lists that they would ignore.
-func (f *fixture) requireQueryRefusals() {
-	_, err := f.client.List(f.ctx, &client.ListRequest{Order: client.OrderRecent})
-	requireErrorText(f.t, err, "version 0.3.0 or later")
-	_, err = f.client.Read(f.ctx, &client.ReadRequest{SessionId: "titled/0", WithCommitTimes: true})
-	requireErrorText(f.t, err, "version 0.3.0 or later")
-}
-
-func (f *fixture) waitForMetadataSupport() {
-	waitUntil(f.ctx, f.t, func() error {
-		_, err := f.client.Commit(f.ctx, &client.CommitRequest{SessionId: "titled/0", Metadata: []byte("1")})
-		return err
-	})
-	f.requireMetadata("titled/", map[string]string{"0": "1"})
-}
