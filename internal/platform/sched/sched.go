@@ -6,7 +6,7 @@
 //  1. It starts tasks with Runtime.Go and blocks only in this package, or in a disk, store or
 //     network interface. It uses no go statement, channel, sync.Cond, sync.WaitGroup or timer.
 //  2. It holds no sync.Mutex across a blocking call.
-//  3. It uses contexts for cancellation only, never for deadlines.
+//  3. It sets and reads the deadline of a context only with WithTimeout and GetRemainingTime.
 //  4. Its behavior does not depend on map iteration order.
 package sched
 
