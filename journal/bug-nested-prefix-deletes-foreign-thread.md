@@ -5,9 +5,8 @@
 - **Cause:** Only the first record named the owner, and a deletion proceeded if that was unreadable.
 - **Fix:** A new session's metadata has its prefix's size. A match needs no read, and after a mismatch a failed read fails the
   deletion.
-- **Open:** A thread that SDK 0.3.0 created is still deleted. Its messages do not depend on the prefix, so no reader can tell
-  its owner. Thread `42` of `app/acme/` and thread `acme/42` of `app/` have the same session ID and messages, and `delete_thread("acme/42")` must keep the first
-  and delete the second. Refusing both would make every old thread undeletable whose ID has a slash.
+- **Threads of SDK 0.3.0:** Their messages do not depend on the prefix, so no reader can tell their owner. If another prefix can
+  name such a thread, a deletion or a prune fails until the caller passes `owns_unmarked_threads`.
 - **Cost:** One `stat` per deletion, and about 26 bytes of metadata per thread in the index.
 - **Test:** `langgraph-threads.test.ts` and `test_langgraph_runs.py`: deletes only its own thread while the object store is
   unavailable.

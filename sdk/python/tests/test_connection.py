@@ -13,8 +13,8 @@ from qcommit.v1 import sessions_pb2 as pb
 @pytest.mark.parametrize(
     ("response", "expected_text"),
     [
-        (b"", "upgrade the nodes first"),
-        (b"\x00\x00\x06\x04\x00\x00\x00\x00\x00", "upgrade the nodes first"),
+        (b"", "another TLS setting"),
+        (b"\x00\x00\x06\x04\x00\x00\x00\x00\x00", "another TLS setting"),
         (MAGIC + b"\xff\xff\xff\xff", "a frame has 4294967295 bytes"),
         (MAGIC + b"\x01\x00\x00\x00\xff", "ResponseBatch"),
         (MAGIC + encode_frame(), "qcommit init"),

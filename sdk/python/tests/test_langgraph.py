@@ -138,7 +138,7 @@ OPERATIONS = {
     [
         ("put3", "delete", 0),
         ("put3", "prune", 3),
-        ("put3", "put4", 3),
+        ("put3", "put4", 4),
         ("put3", "crash", 2),
         ("prune", "put3", 3),
         ("prune", "prune", 2),
@@ -228,8 +228,8 @@ def test_stores_the_writes_of_a_task_whose_record_exceeds_a_commit(saver, blocki
 
 def test_stores_a_whole_checkpoint_after_another_worker_has_pruned_its_parent(saver, blocking_client, prefix):
     saver.put(*create_put_arguments(1))
-    for _ in range(2):
-        saver.put(CONFIG, empty_checkpoint(), {}, {})
+    for checkpoint_id in ("0001a", "0001b"):
+        saver.put(CONFIG, empty_checkpoint() | {"id": checkpoint_id}, {}, {})
         QCommitSaver(blocking_client, prefix=prefix).prune([THREAD_ID])
     saver.put(*create_put_arguments(2))
     assert asyncio.run(read_step(saver)) == 2
@@ -269,7 +269,7 @@ def test_refuses_an_unknown_format(saver, blocking_client, prefix):
         ("limit has type str", lambda saver: next(saver.list(CONFIG, limit="1"))),
         ("checkpoint has type NoneType", lambda saver: saver.put(CONFIG, None, {}, {})),
         ("task_id has type int", lambda saver: saver.put_writes(create_config(1), [], 1)),
-        ("thread_id has type int", lambda saver: saver.delete_thread(7)),
+        ("thread_id has type float", lambda saver: saver.delete_thread(7.0)),
         ("thread_ids has type str", lambda saver: saver.prune(THREAD_ID)),
         ("strategy is 'all'", lambda saver: saver.prune([], strategy="all")),
     ],

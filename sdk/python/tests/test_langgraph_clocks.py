@@ -103,21 +103,29 @@ def test_copies_the_memory_of_a_subgraph(savers, order_entries, is_serialized):
     assert run_from_latest_id(target) == "123"
 
 
-def test_orders_a_later_put_with_a_lower_id_after_a_copy(savers):
+@for_each_order
+def test_copies_serialized_branches_without_parents(savers, order_entries):
+    source, target = savers
+    store_checkpoints(source, {"1": None, "2": None})
+    copy_thread(source, target, order_entries, is_serialized=True)
+    assert list_ids(target) == ["2", "2", "1"]
+
+
+def test_orders_a_child_with_a_lower_id_after_a_copy(savers):
     source, target = savers
     store_checkpoints(source, {"8": None, "9": "8"})
     copy_thread(source, target, list, is_serialized=False)
-    store_checkpoints(target, {"1": None})
+    store_checkpoints(target, {"1": "9"})
     assert target.get(CONFIG)["id"] == "1"
 
 
-def test_refuses_a_replay_if_the_direction_of_a_copy_is_unknown(savers):
+@for_each_order
+def test_replays_the_serialized_copy_of_a_pruned_thread(savers, order_entries):
     source, target = savers
     run_until_interrupt(source, "12")
     source.prune(["thread"])
-    copy_thread(source, target, list, is_serialized=True)
-    with pytest.raises(qcommit.HistoryChangedError, match="oldest first"):
-        run_from_latest_id(target)
+    copy_thread(source, target, order_entries, is_serialized=True)
+    assert run_from_latest_id(target) == "12"
 
 
 def test_keeps_the_memory_of_a_subgraph_on_a_slow_clock(savers, monkeypatch):

@@ -187,7 +187,7 @@ def test_opens_a_thread_of_release_51fb73e(client, thread_id, name, turn_names, 
     """The thread `corrupted` has a third turn that refers to a second one, which a restore had lost."""
     sessions = json.loads(gzip.decompress((Path(__file__).parent / "fixtures" / "51fb73e.json.gz").read_bytes()))
     client.commit(f"langgraph/{thread_id}/log", [message.encode() for message in sessions[f"langgraph/{name}/log"]])
-    saver = QCommitSaver(client)
+    saver = QCommitSaver(client, owns_unmarked_threads=True)
     chat = Chat(saver, thread_id)
     if prunes_first:
         saver.prune([thread_id])

@@ -1,6 +1,7 @@
 """A run gets its whole history or fails, whatever a prune, a deletion or a restore has removed."""
 
 import contextvars
+import json
 import operator
 import threading
 import uuid
@@ -308,3 +309,20 @@ def test_deletes_only_its_own_thread_while_the_object_store_is_unavailable(clien
     inner_saver.delete_thread("1")
     with pytest.raises(qcommit.NotFoundError):
         client.stat(f"{session_id}/inner/1/log")
+
+
+@pytest.mark.parametrize("strategy", ["delete", "keep_latest"])
+def test_keeps_a_thread_without_an_owner_that_another_prefix_can_name(client, saver, session_id, config, strategy):
+    create_graph(saver).invoke({"texts": ["1"]}, config)
+    records = map(json.loads, client.read(f"langgraph/{session_id}/log").messages)
+    messages = [json.dumps({name: record[name] for name in record.keys() - {"owner"}}).encode() for record in records]
+    prefix = f"{uuid.uuid4()}/"
+    for thread_id in ("inner/1", "2"):
+        client.commit(f"{prefix}{thread_id}/log", messages)
+    for other_prefix, thread_id in [(prefix, "inner/1"), (f"{prefix}inner/", "1")]:
+        with pytest.raises(qcommit.InvalidArgumentError, match="owns_unmarked_threads=True"):
+            QCommitSaver(client, prefix=other_prefix).prune([thread_id], strategy=strategy)
+    assert client.read(f"{prefix}inner/1/log").messages == messages
+    QCommitSaver(client, prefix=prefix).prune(["2"], strategy=strategy)
+    QCommitSaver(client, prefix=prefix, owns_unmarked_threads=True).prune(["inner/1"], strategy=strategy)
+    assert len(list(QCommitSaver(client, prefix=prefix).list(None))) == (0 if strategy == "delete" else 2)

@@ -1,10 +1,8 @@
 import asyncio
 
 import pytest
-from mock_node import MockNode
 
 import qcommit
-from qcommit.v1 import sessions_pb2 as pb
 
 
 async def test_metadata_is_set_kept_replaced_and_cleared(client, session_id):
@@ -57,27 +55,6 @@ async def test_every_page_has_commit_times(client, session_id):
     assert (await client.read(session_id, last_count=1)).commit_times is None
 
 
-class OldNode(MockNode):
-    """Ignores unknown options and refuses unknown operations, as a node before version 0.3.0 does."""
-
-    def answer_query(self, request):
-        if request.HasField("read") or request.HasField("list_partition"):
-            return {"list_partition": pb.ListPartitionResponse(last_hash=2**64 - 1)}
-        message = "the Request has 0 operations; expected 1"
-        return {"error": pb.Error(code=pb.ERROR_CODE_INVALID_ARGUMENT, message=message)}
-
-
-async def test_old_node_cannot_ignore_an_option():
-    async with OldNode() as node, qcommit.AsyncClient(node.address) as client:
-        for method, options in [
-            (client.commit, {"metadata": b""}),
-            (client.read, {"with_commit_times": True}),
-            (client.list, {"order": "recent"}),
-        ]:
-            with pytest.raises(qcommit.InvalidArgumentError, match="or later on every node"):
-                await method("session", **options)
-
-
 async def test_page_by_recency_has_sessions_that_change_meanwhile(client, session_id, monkeypatch):
     candidates = (f"{session_id}/{index}" for index in range(100_000))
     session_ids = [candidate for candidate in candidates if qcommit._call.hash_session_id(candidate) < 1 << 58][:200]
@@ -100,5 +77,3 @@ async def test_list_refuses_the_cursor_of_the_other_order(client, session_id):
     for order, cursor in (("id", recent_cursor), ("recent", cursor_by_id)):
         with pytest.raises(qcommit.InvalidArgumentError, match="with this order"):
             await client.list(order=order, cursor=cursor)
-    legacy_cursor = recent_cursor[1:]
-    assert len((await client.list(prefix, order="recent", cursor=legacy_cursor)).sessions) == 1

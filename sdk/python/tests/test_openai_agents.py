@@ -191,7 +191,7 @@ async def test_invalid_session_arguments(session, client):
     with pytest.raises(TypeError, match="session_id"):
         QCommitSession(uuid.uuid4(), client)
     with pytest.raises(TypeError, match="session_settings"):
-        QCommitSession("a", client, {"limit": 1})
+        QCommitSession("a", client, {"limti": 1})
     with pytest.raises(TypeError, match="limit"):
         await session.get_items(False)
 
@@ -204,9 +204,8 @@ async def test_undecodable_message(session, client, message, caplog):
     assert await session.get_items() == items
     assert "the first at index 3" in caplog.text
     assert await session.get_items(2) == items[1:]
-    assert await session.pop_item() is None
-    assert (await client.stat(session.session_id)).next_index == 3
-    assert await session.pop_item() == items[2]
+    assert [await session.pop_item() for _ in range(4)] == [*items[::-1], None]
+    assert (await client.read(session.session_id)).messages == [message]
 
 
 async def test_stored_nan_stays_readable(session, client):
@@ -272,28 +271,55 @@ async def test_unconfirmed_append_in_parts_has_an_unknown_outcome(session, clien
         await session.add_items(create_items(10_001))
 
 
-async def test_append_is_not_repeated_after_a_replacement_has_trimmed_its_parts(endpoints, session_id):
-    has_replacement_part, has_append, replacements = asyncio.Event(), asyncio.Event(), []
-    new_items = [{"role": "user", "content": "new"}] * 10_001
-
-    async def wait_for_append():
-        has_replacement_part.set()
-        await has_append.wait()
+async def test_append_is_not_repeated_after_a_replacement_has_trimmed_its_parts(client, endpoints, session_id):
+    """The SDK of release 0.4.0 completes a replacement although other messages follow its first part."""
 
     async def start_replacement():
-        replacements.append(asyncio.create_task(QCommitSession(session_id, replacing_client).replace_items(new_items)))
-        await has_replacement_part.wait()
+        await client.commit(session_id, [b'["qcommit",1,"part","a","BwAAAHsiYSI6MX0="]'])
 
-    async def delay_stat(session_id):
-        has_append.set()
-        await replacements[0]
-        return await replacing_client.stat(session_id)
+    async def complete_replacement(session_id):
+        await client.commit(session_id, [b'["qcommit",1,"replace","a",1]'], trim_before=1)
+        return await client.stat(session_id)
 
-    async with (
-        InterceptingClient(endpoints, 1, wait_for_append) as replacing_client,
-        InterceptingClient(endpoints, 1, start_replacement) as appending_client,
-    ):
-        appending_client.stat = delay_stat
+    async with InterceptingClient(endpoints, 1, start_replacement) as appending_client:
+        appending_client.stat = complete_replacement
         session = QCommitSession(session_id, appending_client)
         await session.add_items(create_items(10_001))
-        assert await session.get_items(1) == new_items[:1]
+        assert await session.get_items() == [{"a": 1}]
+
+
+async def test_replacement_in_parts_erases_a_concurrent_append(session, client, endpoints):
+    items = create_items(10_001)
+    async with InterceptingClient(endpoints, 1, lambda: session.add_items([{"content": "secret"}])) as other_client:
+        await QCommitSession(session.session_id, other_client).replace_items(items)
+    assert await session.get_items() == items
+    assert not any(b"secret" in message for message in (await client.read(session.session_id)).messages)
+
+
+@pytest.mark.parametrize("commit_index", [0, 1])
+async def test_run_does_not_recreate_a_deleted_session(session, endpoints, commit_index):
+    items, wrapper = create_items(1 + 10_000 * commit_index), agents.RunContextWrapper(None)
+    await session.add_items(items[:1])
+    async with InterceptingClient(endpoints, commit_index, session.clear_session) as other_client:
+        run_session = QCommitSession(session.session_id, other_client)
+        for _ in range(2):
+            await run_session.get_items(wrapper=wrapper)
+            with pytest.raises(qcommit.HistoryChangedError, match="deleted during the run"):
+                await run_session.add_items(items, wrapper=wrapper)
+        assert await session.get_items_with_version() == ([], 0)
+        await run_session.add_items(items, wrapper=agents.RunContextWrapper(None))
+    assert await session.get_items() == items
+
+
+async def test_cancellation_propagates_after_the_write(endpoints, session_id):
+    async def cancel_append():
+        for _ in range(3):
+            append.cancel()
+            await asyncio.sleep(0)
+
+    async with InterceptingClient(endpoints, 0, cancel_append) as client:
+        session = QCommitSession(session_id, client)
+        append = asyncio.create_task(session.add_items(create_items(1)))
+        with pytest.raises(asyncio.CancelledError):
+            await append
+        assert (await client.stat(session_id)).next_index == 1

@@ -1,7 +1,8 @@
 """The stored history of the OpenAI Agents SDK. An item is a JSON object, and a control message is a JSON array.
 
 A write that exceeds one commit is stored in parts, and takes effect with a last message that names them. Other
-writers can append between the parts, so that an ordinary append needs no read and no compare-and-swap.
+writers can append between the parts of an unconditional append, so that they cannot starve it. The parts of a
+replacement are consecutive, because its trim would leave the items between them stored but invisible.
 """
 
 import base64
@@ -12,7 +13,7 @@ from collections.abc import Iterator
 from typing import Any, Literal
 
 from ._async_client import AsyncClient
-from ._conflicts import retry_on_conflict
+from ._conflicts import MAX_ATTEMPT_COUNT, retry_on_conflict
 from ._errors import HistoryChangedError, NotFoundError, OutcomeUnknownError
 from ._results import CommitResult, ReadPage
 from ._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
@@ -20,6 +21,8 @@ from ._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
 _FORMAT_VERSION = 1
 _CONTROL_PREFIX = b'["qcommit",'
 _PART_SIZE = 3 << 20
+# Each failed attempt of a write in parts leaves its parts in the session.
+_MAX_PARTS_ATTEMPT_COUNT = 5
 _SIZE_FIELD = struct.Struct("<I")
 
 WriteKind = Literal["append", "replace"]
@@ -96,9 +99,19 @@ class HistoryStore:
             return
         content = b"".join(field for message in messages for field in (_SIZE_FIELD.pack(len(message)), message))
         if expected_version is None:
-            await retry_on_conflict(lambda: self._write_parts(content, kind, None))
+            await retry_on_conflict(lambda: self._write_parts(content, kind, None), _MAX_PARTS_ATTEMPT_COUNT)
         else:
             await self._write_parts(content, kind, expected_version)
+
+    async def append_if_exists(self, messages: list[bytes]) -> None:
+        """Raise `NotFoundError` instead of creating the session."""
+
+        async def append_messages() -> None:
+            await self.write_messages(messages, "append", (await self._client.stat(self._session_id)).version)
+
+        await retry_on_conflict(
+            append_messages, MAX_ATTEMPT_COUNT if _fits_in_commit(messages) else _MAX_PARTS_ATTEMPT_COUNT
+        )
 
     async def remove_message(self, history: History, offset: int) -> None:
         """Use a compare-and-swap. `history` must be that of the whole session, unless it is one plain message."""
@@ -113,6 +126,8 @@ class HistoryStore:
     async def _write_parts(self, content: bytes, kind: WriteKind, expected_version: int | None) -> None:
         write_id = secrets.token_hex(16)
         initial_history = await self.read_history(last_count=0)
+        if kind == "replace" and expected_version is None:
+            expected_version = initial_history.version
         parts: list[CommitResult] = []
         for start in range(0, len(content), _PART_SIZE):
             message = _encode_control("part", write_id, base64.b64encode(content[start : start + _PART_SIZE]).decode())
@@ -120,34 +135,21 @@ class HistoryStore:
             if expected_version is not None:
                 expected_version = parts[-1].version
         rewrite_version = initial_history.rewrite_version or parts[0].version
-
-        async def complete_write(version: int | None) -> None:
-            message = _encode_control(kind, write_id, len(parts))
-            trim_before = parts[0].first_index if kind == "replace" else None
-            await self._client.commit(self._session_id, [message], expected_version=version, trim_before=trim_before)
-
-        async def complete_if_intact() -> bool:
-            version = await self._get_version_if_intact(parts[0].first_index, rewrite_version)
-            if version is not None:
-                await complete_write(version)
-            return version is not None
-
-        is_applied = True
-        if expected_version is not None:
-            await complete_write(expected_version)
-        elif kind == "append":
-            # An append without all its parts has no effect, so the check can follow it and no writer can starve it.
-            await complete_write(None)
-            is_applied = await self._read_write_outcome(write_id, parts[0].first_index, rewrite_version)
-        else:
-            is_applied = await retry_on_conflict(complete_if_intact)
-        if not is_applied:
+        first_index = parts[0].first_index
+        await self._client.commit(
+            self._session_id,
+            [_encode_control(kind, write_id, len(parts))],
+            expected_version=expected_version,
+            trim_before=first_index if kind == "replace" else None,
+        )
+        # An append without all its parts has no effect, so the check can follow it and no writer can starve it.
+        if expected_version is None and not await self._read_write_outcome(write_id, first_index, rewrite_version):
             raise HistoryChangedError(f"session {self._session_id!r} was truncated during a write in parts")
 
     async def _read_write_outcome(self, write_id: str, from_index: int, rewrite_version: int) -> bool:
         """Raise only `OutcomeUnknownError`, because any other error would claim that the write had no effect."""
         try:
-            if await self._get_version_if_intact(from_index, rewrite_version) is not None:
+            if await self._is_intact(from_index, rewrite_version):
                 return True
             history = await self.read_history()
             if write_id not in history.write_outcomes:
@@ -158,15 +160,14 @@ class HistoryStore:
             error.is_expired = True
             raise error from cause
 
-    async def _get_version_if_intact(self, from_index: int, rewrite_version: int) -> int | None:
-        """Return the session's version, or None if a message from `from_index` on may have been removed."""
+    async def _is_intact(self, from_index: int, rewrite_version: int) -> bool:
+        """Return False if a message from `from_index` on may have been removed."""
         try:
             stat = await self._client.stat(self._session_id)
             page = await self._client.read(self._session_id, last_count=0)
         except NotFoundError:
-            return None
-        is_intact = page.rewrite_version == rewrite_version and stat.first_index <= from_index
-        return stat.version if is_intact else None
+            return False
+        return page.rewrite_version == rewrite_version and stat.first_index <= from_index
 
 
 def is_control(message: bytes) -> bool:

@@ -3,7 +3,7 @@
 import codecs
 import json
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import jiter
@@ -18,7 +18,7 @@ _ENCODER = json.JSONEncoder(ensure_ascii=False, check_circular=False, separators
 
 def encode_items(items: object) -> list[bytes]:
     """Encode each item as one message. Refuse a value that another interface would reject or alter."""
-    if isinstance(items, (str, bytes)) or not isinstance(items, Sequence):
+    if isinstance(items, (str, bytes, dict)) or not isinstance(items, Iterable):
         raise create_type_error("items", items, "a sequence of dict")
     return [_encode_item(f"items[{index}]", item) for index, item in enumerate(items)]
 

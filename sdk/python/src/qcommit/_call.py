@@ -177,8 +177,6 @@ class Call:
             request.delete.commit_id = self.commit_id
         if self.preceding_commit_ids:
             request.preceding_commit_ids.extend(self.preceding_commit_ids)
-        if self.request is not None:
-            _select_v2_field(request)
 
     def remove_size_limit(self) -> bool:
         """Turn a small read into a large one. Return False for any other call."""
@@ -223,17 +221,3 @@ class Call:
             return expected_version > 0 and (error.current_version > expected_version or error.current_version == 0)
         # Without `is_expired`, the refusal lasts only until the other request leaves the deduplication window.
         return error.code == pb.ERROR_CODE_COMMIT_ID_REUSED and error.is_expired
-
-
-def _select_v2_field(request: pb.Request) -> None:
-    """Make an older node refuse `request` instead of ignoring an option that it does not know."""
-    if request.commit.HasField("metadata"):
-        name = "commit"
-    elif request.read.with_commit_times:
-        name = "read"
-    elif request.list_partition.order:
-        name = "list_partition"
-    else:
-        return
-    getattr(request, f"{name}_v2").CopyFrom(getattr(request, name))
-    request.ClearField(name)

@@ -12,9 +12,9 @@ _MAX_RETRY_DELAY = 0.1
 _T = TypeVar("_T")
 
 
-async def retry_on_conflict(operation: Callable[[], Awaitable[_T]]) -> _T:
+async def retry_on_conflict(operation: Callable[[], Awaitable[_T]], max_attempt_count: int = MAX_ATTEMPT_COUNT) -> _T:
     """Repeat `operation` while it conflicts with other writers."""
-    for attempt_count in range(1, MAX_ATTEMPT_COUNT):
+    for attempt_count in range(1, max_attempt_count):
         try:
             return await operation()
         except (VersionConflictError, HistoryChangedError):

@@ -26,10 +26,7 @@ _HEADER_SIZE = 4
 _MAX_RESPONSE_SIZE = 128 << 20
 _RECEIVE_SIZE = 120 << 10
 _TLS_RECORD_SIZE = 16 << 10
-_HANDSHAKE_ADVICE = (
-    "the node may be too old for this SDK (upgrade the nodes first), have another TLS setting, "
-    "or be at its connection limit"
-)
+_HANDSHAKE_ADVICE = "the node may have another TLS setting, or be at its connection limit"
 
 
 class Connection:

@@ -96,13 +96,7 @@ _EXCEPTION_TYPES: dict[int, type[QCommitError]] = {
 
 def create_exception(error: pb.Error) -> QCommitError:
     """Return the exception for a request that had no effect."""
-    message = error.message
-    if message == "the Request has 0 operations; expected 1":
-        # This is the answer of a node before version 0.3.0 to a newer field.
-        message = (
-            "prefix deletes, metadata, commit times and the order by recency need version 0.3.0 or later on every node"
-        )
-    exception = _EXCEPTION_TYPES.get(error.code, QCommitError)(message)
+    exception = _EXCEPTION_TYPES.get(error.code, QCommitError)(error.message)
     if isinstance(exception, VersionConflictError):
         exception.current_version = error.current_version
     elif isinstance(exception, BufferFullError):

@@ -29,7 +29,7 @@ class ReadPage:
     cursor: str | None = None
     """In a page of `watch`: the position after it."""
     cluster_id: int = 0
-    """The cluster that assigned the versions, or 0 while it has nodes of release 0.3.0 or earlier."""
+    """The cluster that assigned the versions, or 0 if the node does not report it."""
 
 
 @dataclass(slots=True)

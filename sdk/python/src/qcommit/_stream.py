@@ -235,13 +235,11 @@ class StreamPool:
         self._gateway_seed = int.from_bytes(os.urandom(4), "little") | 1
 
     def is_foreign(self, routes: pb.Routes) -> bool:
-        """Return False for the map of a node whose release does not name its cluster."""
-        return self.cluster_id != 0 and routes.cluster_id not in (0, self.cluster_id)
+        return self.cluster_id not in (0, routes.cluster_id)
 
     def bind_cluster(self, routes: pb.Routes) -> None:
         self.has_gateways = routes.has_gateways
-        if routes.cluster_id:
-            self.cluster_id, self.origin_id = routes.cluster_id, routes.origin_id
+        self.cluster_id, self.origin_id = routes.cluster_id, routes.origin_id
 
     def create_hello(self, requests_routes: bool) -> pb.Hello:
         """Any cluster may answer a request for the partition map, so that the client can recognize a restore."""

@@ -19,8 +19,6 @@ _MAX_METADATA_SIZE = 1024
 _MAX_SORT_KEY_SIZE = _MAX_SESSION_ID_SIZE + 16
 # It precedes the sort key in the cursor of a list by recency. No session ID contains it.
 RECENT_CURSOR_MARKER = "\x01"
-# Release 0.3.0 returns sort keys as cursors. Those of the years 1970 to 2112 have this prefix.
-_LEGACY_RECENT_CURSOR_PREFIX = "7ff"
 MAX_MESSAGE_COUNT = 10_000
 MAX_COMMIT_SIZE = 16 << 20
 
@@ -142,7 +140,7 @@ def parse_list_cursor(cursor: str, is_recent: bool) -> str:
     sort_key = check_text("cursor", cursor, len(RECENT_CURSOR_MARKER) + _MAX_SORT_KEY_SIZE)
     if is_recent and cursor:
         sort_key = cursor.removeprefix(RECENT_CURSOR_MARKER)
-        is_valid = bool(sort_key) and cursor.startswith((RECENT_CURSOR_MARKER, _LEGACY_RECENT_CURSOR_PREFIX))
+        is_valid = bool(sort_key) and cursor.startswith(RECENT_CURSOR_MARKER)
     else:
         is_valid = not cursor.startswith(RECENT_CURSOR_MARKER)
     if not is_valid:

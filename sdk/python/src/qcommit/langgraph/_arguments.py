@@ -2,11 +2,13 @@
 
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
+from uuid import UUID
 
 from langchain_core.runnables import RunnableConfig
 
 from .._errors import InvalidArgumentError
 from .._validation import check_text, create_type_error
+from ._order import FOLLOWS_FIELD
 
 
 class ConfigFields(NamedTuple):
@@ -17,12 +19,11 @@ class ConfigFields(NamedTuple):
 
 def parse_config(config: object, name: str = "config") -> ConfigFields:
     fields = check_mapping(f"{name}['configurable']", check_mapping(name, config).get("configurable", {}))
-    if "thread_id" in fields:
-        check_thread_id(f"thread_id of {name}", fields["thread_id"])
+    thread_id = parse_thread_id(f"thread_id of {name}", fields["thread_id"]) if "thread_id" in fields else None
     for field_name in ("checkpoint_ns", "checkpoint_id"):
         if fields.get(field_name) is not None:
             check_string(f"{field_name} of {name}", fields[field_name])
-    return ConfigFields(fields.get("thread_id"), fields.get("checkpoint_ns"), fields.get("checkpoint_id") or None)
+    return ConfigFields(thread_id, fields.get("checkpoint_ns"), fields.get("checkpoint_id") or None)
 
 
 def create_config(thread_id: str, namespace: str, checkpoint_id: str) -> RunnableConfig:
@@ -35,9 +36,12 @@ def require_field(name: str, value: str | None) -> str:
     return value
 
 
-def check_thread_id(name: str, value: object) -> None:
-    if not check_text(name, value):
+def parse_thread_id(name: str, value: object) -> str:
+    """Convert an int or a UUID to a str, as LangGraph does for a run."""
+    thread_id = check_text(name, str(value) if type(value) is int or isinstance(value, UUID) else value)
+    if not thread_id:
         raise InvalidArgumentError(f"{name} is empty; expected at least one character")
+    return thread_id
 
 
 def check_string(name: str, value: object) -> None:
@@ -62,6 +66,10 @@ def check_checkpoint(checkpoint: object) -> None:
     check_string("checkpoint['id']", fields.get("id"))
     check_mapping("checkpoint['channel_values']", fields.get("channel_values"))
     check_versions("checkpoint['channel_versions']", fields.get("channel_versions"))
+    for node, versions in check_mapping("checkpoint['versions_seen']", fields.get("versions_seen") or {}).items():
+        check_mapping(f"checkpoint['versions_seen'][{node!r}]", versions)
+    for index, other_id in enumerate(check_sequence(f"checkpoint[{FOLLOWS_FIELD!r}]", fields.get(FOLLOWS_FIELD, ()))):
+        check_string(f"checkpoint[{FOLLOWS_FIELD!r}][{index}]", other_id)
 
 
 def check_versions(name: str, versions: object) -> None:

@@ -6,8 +6,10 @@ from typing import Any
 
 from langgraph.checkpoint.base import ChannelVersions
 
-from ._guard import Dependency
+from ._chunks import Record
+from ._guard import Dependency, ThreadGuard
 from ._log import ThreadLog
+from ._order import Position, create_position
 from ._reader import ThreadReader, get_delta_channels, get_enclosing_ids, get_written_channels
 from ._run import GraphRun
 
@@ -22,17 +24,42 @@ class NewCheckpoint:
     # The channels whose values an earlier checkpoint has stored.
     inherited_channels: list[str]
     belongs_to_run: bool
+    # The `FOLLOWS_FIELD` of a copied checkpoint.
+    follows: Position
+
+    def find_position(self, log: ThreadLog, run: GraphRun | None, guard: ThreadGuard) -> Position:
+        """A checkpoint follows its parent, and all that its run or update has read. A repeated `put` moves nothing."""
+        if stored := log.get_checkpoint(self.namespace, self.checkpoint_id):
+            return log.get_position(stored)
+        parent_key = self.namespace, self.parent_id or ""
+        bounds = [self.follows]
+        if parent := log.get_checkpoint(*parent_key):
+            bounds.append(log.get_position(parent))
+        if run:
+            bounds.append(run.start_position or ())
+        elif self.belongs_to_run:
+            bounds.append(log.last_position)
+        elif self.metadata.get("source") in ("update", "fork"):
+            bounds.append(guard.update_bounds.get(parent_key, ()))
+        return create_position(max(bounds), self.checkpoint_id)
+
+    def find_concurrent(self, log: ThreadLog, run: GraphRun | None) -> Record | None:
+        """Return the latest checkpoint if another writer has stored it since the start of `run`."""
+        latest = log.latest_checkpoints.get(self.namespace)
+        if run is None or latest is None or latest["checkpointId"] in (self.parent_id, self.checkpoint_id):
+            return None
+        return latest if log.get_position(latest) > (run.start_position or ()) else None
 
     def has_inherited_values(self, log: ThreadLog) -> bool:
         return all(self._has_value(log, channel) for channel in self.inherited_channels)
 
-    def get_dependencies(self, log: ThreadLog) -> list[Dependency]:
+    def get_dependencies(self, log: ThreadLog, guard: ThreadGuard) -> list[Dependency]:
         source = self.metadata.get("source")
         root_id = get_enclosing_ids(self.metadata).get("")
         dependencies = [Dependency("", root_id)] if self.namespace and root_id is not None else []
         if self.parent_id is None:
             return dependencies
-        if self._can_precede_parent():
+        if self._can_precede_parent(guard):
             return [*dependencies, Dependency(self.namespace, self.parent_id)]
         # A copy has the values and the parent of its original, whose parent `prunedIds` may no longer list.
         is_copy = source == "fork" and self.inherited_channels and self.has_inherited_values(log)
@@ -42,14 +69,10 @@ class NewCheckpoint:
         is_required = bool(self.inherited_channels or updates_state or get_delta_channels(self.metadata))
         return [*dependencies, Dependency(self.namespace, self.parent_id, is_required)]
 
-    def may_be_copy(self) -> bool:
-        """Report whether this is a `put` outside a run that has all its values."""
-        return not (self.belongs_to_run or self.inherited_channels)
-
-    def find_missing_history(self, reader: ThreadReader, run: GraphRun | None) -> str | None:
+    def find_missing_history(self, reader: ThreadReader, run: GraphRun | None, guard: ThreadGuard) -> str | None:
         """Describe what the thread lacks for the checkpoint to be read as it was written, if anything."""
         reason = self._describe_missing_history(reader, run)
-        return None if reason and self._can_precede_parent() and self._has_unknown_ancestor(reader.log) else reason
+        return None if reason and self._can_precede_parent(guard) and self._has_unknown_ancestor(reader.log) else reason
 
     def _has_unknown_ancestor(self, log: ThreadLog) -> bool:
         """Report whether the ancestors end at one that is neither stored nor pruned, as in an unfinished copy."""
@@ -79,13 +102,14 @@ class NewCheckpoint:
             return f"checkpoint {parent_id} was pruned, and an update of its state needs it"
         return None
 
-    def _can_precede_parent(self) -> bool:
+    def _can_precede_parent(self, guard: ThreadGuard) -> bool:
         """A `put` outside a run that has all its values can precede its parent, as in the copy of a listing.
 
         LangGraph gives a `step` of 0 or less to the update of a checkpoint that it did not find.
         """
-        may_lack_state = self.metadata.get("source") == "update" and self.metadata.get("step", 0) <= 0
-        return self.may_be_copy() and not may_lack_state
+        is_first_update = self.metadata.get("source") == "update" and self.metadata.get("step", 0) <= 0
+        lacks_state = is_first_update and guard.has_missed_checkpoint
+        return not (self.belongs_to_run or self.inherited_channels or lacks_state)
 
     def _has_value(self, log: ThreadLog, channel: str) -> bool:
         return log.has_value(self.namespace, channel, self.versions.get(channel))

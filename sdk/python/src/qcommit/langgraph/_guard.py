@@ -7,7 +7,9 @@ checkpoint. So once a thread has lost a checkpoint, a record waits for its depen
 
 from typing import NamedTuple
 
+from ._chunks import Record
 from ._log import ThreadLog
+from ._order import CheckpointKey, Position, is_ahead_of_clock
 
 # A record that depends on a lost ID beyond this count is refused after its wait instead of at once.
 _MAX_LOST_ID_COUNT = 100
@@ -26,6 +28,19 @@ class ThreadGuard:
     def __init__(self) -> None:
         self._last_seen_keys: list[tuple[str, str]] = []
         self._lost_ids: set[str] = set()
+        # A `get_tuple` outside a run has named a checkpoint that it did not return.
+        self.has_missed_checkpoint = False
+        # The position that an `update_state` has read and must follow, by the key of the parent that it will name.
+        # It stays empty with synchronized clocks, with which the ID of the update suffices.
+        self.update_bounds: dict[CheckpointKey, Position] = {}
+
+    def observe_read(self, log: ThreadLog, namespace: str, checkpoint_id: str | None, record: Record | None) -> None:
+        """Record a `get_tuple` outside a run, on any thread. An update is a child of `record`, and a fork a sibling."""
+        if checkpoint_id and record is None:
+            self.has_missed_checkpoint = True
+        if is_ahead_of_clock(log.last_position):
+            for parent_id in (record["checkpointId"], record.get("parentId", "")) if record else ("",):
+                self.update_bounds[namespace, parent_id] = log.last_position
 
     def observe_log(self, log: ThreadLog) -> None:
         for namespace, checkpoint_id in self._last_seen_keys:

@@ -1,6 +1,5 @@
 """The index of a thread's records."""
 
-import math
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any
@@ -9,13 +8,14 @@ from langgraph.checkpoint.base import ChannelVersions
 from langgraph.checkpoint.serde.base import CipherProtocol
 
 from ._chunks import FORMAT_VERSION, ChunkIndex, Record
-from ._copies import SEQUENCE_DENOMINATOR, CopyOrder
+from ._legacy_order import LoggedCheckpoint, decode_positions
+from ._order import CheckpointKey, Position, create_position
+from ._overlap import is_created_before, set_creation_time
 
 # A run that continues from a pruned checkpoint beyond this count fails as after a deletion.
 _MAX_PRUNED_ID_COUNT = 1000
-
-# A namespace and a checkpoint ID.
-CheckpointKey = tuple[str, str]
+# An export computes `prunedIds` again, and its `follows` replaces the other fields.
+_UNEXPORTED_FIELDS = {"concurrentId", "generation", "listedAfter", "mayBeCopy", "prunedIds", "successorId"}
 
 
 @dataclass(slots=True)
@@ -32,67 +32,79 @@ class ThreadLog:
 
     def __init__(self, cipher: CipherProtocol | None) -> None:
         self.chunks = ChunkIndex(cipher)
-        # Exceeds the `generation` of every checkpoint.
-        self.next_generation = 1
-        # The checkpoint with the greatest sequence number, by namespace.
+        # The greatest position in any namespace.
+        self.last_position: Position = ()
+        # The checkpoint with the greatest position, by namespace.
         self.latest_checkpoints: dict[str, Record] = {}
         # The cache of `ThreadReader.find_truncated_channels`. It is replaced when a missing parent is stored.
         self.truncated_channels: dict[CheckpointKey, set[str]] = {}
         self._checkpoints: dict[tuple[str, str], Record] = {}
         self._writes: dict[tuple[str, str], list[Record]] = {}
         self._values: dict[tuple[str, str, Any], Record] = {}
-        # The checkpoints and writes by their sequence numbers, which follow the order of the log.
-        self._records: dict[float, Record] = {}
-        # The sequence numbers of the checkpoints and their parents. Checkpoint IDs come from the workers' clocks, so
-        # they define no order. A parent that is stored after its child has a negative one, or one from `_copy_order`.
-        self._sequence_numbers: dict[tuple[str, str], float] = {}
-        self._copy_order = CopyOrder()
-        self._keys_by_namespace: dict[str, list[CheckpointKey]] = {}
+        self._positions: dict[CheckpointKey, Position] = {}
+        self._parent_keys: set[CheckpointKey] = set()
+        # The checkpoints and writes, in the order of the log.
+        self._records: list[Record] = []
+        self._logged_checkpoints: list[LoggedCheckpoint] = []
+        # The number of `_logged_checkpoints` up to the last one without `follows`, until `finish_batch` decodes them.
+        self._undecoded_count = 0
         # An ordered set. It distinguishes pruned checkpoints from lost ones.
         self._pruned_ids: dict[str, None] = {}
         self._detached_keys: set[tuple[str, str]] = set()
-        self._last_sequence_number = 0
-        # Of the last checkpoint.
-        self._commit_time: datetime | None = None
+        self._record_count = 0
         self._last_checkpoint: Record | None = None
 
     @property
     def checkpoint_count(self) -> int:
         return len(self._checkpoints)
 
-    def apply_record(self, record: Record, commit_time: datetime | None = None) -> bool:
-        """Return False if the `formatVersion` or `kind` of `record` is unknown."""
+    def apply_record(self, record: Record, commit_time: datetime) -> bool:
+        """Return False if the `formatVersion` or `kind` of `record` is unknown. Call `finish_batch` afterwards."""
         if record.get("formatVersion") != FORMAT_VERSION:
             return False
-        self._last_sequence_number += 1
+        self._record_count += 1
         match record.get("kind"):
             case "chunks":
                 self.chunks.add_record(record)
             case "writes":
                 self._writes.setdefault(get_key(record), []).append(record)
-                self._records[self._last_sequence_number] = record
+                self._records.append(record)
             case "checkpoint":
                 self._add_checkpoint(record, commit_time)
             case _:
                 return False
         return True
 
+    def finish_batch(self) -> None:
+        """Decode the positions of the checkpoints without `follows`, which can depend on later records."""
+        count, self._undecoded_count = self._undecoded_count, 0
+        if count == 0:
+            return
+        self._positions = self._positions | decode_positions(self._logged_checkpoints[:count])
+        self.latest_checkpoints = {record["namespace"]: record for record in self.find_checkpoints(None, None)[::-1]}
+        self.last_position = max(self._positions.values())
+
     def get_records(self) -> list[Record]:
-        """Return the oldest record first."""
+        """Return the writes, and the last record of each checkpoint, in the order of the log."""
         records = self._records.copy()
-        return [records[sequence_number] for sequence_number in sorted(records)]
+        return [entry for entry in records if entry["kind"] == "writes" or entry is self._checkpoints[get_key(entry)]]
 
     def export_records(self, records: list[Record]) -> list[Record]:
         """Return a self-contained log: `records`, after the chunks that they use. Other checkpoints become pruned."""
-        exported = [{name: value for name, value in record.items() if name != "prunedIds"} for record in records]
-        checkpoints = [record for record in exported if record["kind"] == "checkpoint"]
+        # An earlier SDK takes the order of the checkpoints from the log.
+        checkpoints: list[Record] = [
+            {name: value for name, value in record.items() if name not in _UNEXPORTED_FIELDS}
+            | {"follows": self.get_position(record)[:-1]}
+            for record in sorted((entry for entry in records if entry["kind"] == "checkpoint"), key=self.get_position)
+        ]
         removed_ids = self._pruned_ids | dict.fromkeys(checkpoint_id for _, checkpoint_id in self._checkpoints)
         for checkpoint in checkpoints:
             removed_ids.pop(checkpoint["checkpointId"], None)
         if checkpoints:
             checkpoints[0]["prunedIds"] = list(removed_ids)[-_MAX_PRUNED_ID_COUNT:]
+        writes = [record for record in records if record["kind"] == "writes"]
         values = [value for record in records for value in get_stored_values(record)]
-        return self.chunks.export_chunks(values) + exported
+        return self.chunks.export_chunks(values) + checkpoints + writes
 
     def get_checkpoint(self, namespace: str, checkpoint_id: str) -> Record | None:
         return self._checkpoints.get((namespace, checkpoint_id))
@@ -101,8 +113,8 @@ class ThreadLog:
         """Return the keys of the root graph's latest checkpoint, and of the last one in any namespace."""
         return [get_key(record) for record in (self.latest_checkpoints.get(""), self._last_checkpoint) if record]
 
-    def get_sequence_number(self, checkpoint: Record) -> float:
-        return self._sequence_numbers[get_key(checkpoint)]
+    def get_position(self, checkpoint: Record) -> Position:
+        return self._positions[get_key(checkpoint)]
 
     def is_known(self, namespace: str, checkpoint_id: str) -> bool:
         """Report whether a checkpoint belongs to this history, even if it has been pruned."""
@@ -110,7 +122,7 @@ class ThreadLog:
 
     def is_referenced(self, namespace: str, checkpoint_id: str) -> bool:
         """Like `is_known`, but a `parentId` suffices. That proves nothing: a caller can name a deleted checkpoint."""
-        return (namespace, checkpoint_id) in self._sequence_numbers or checkpoint_id in self._pruned_ids
+        return (namespace, checkpoint_id) in self._parent_keys or self.is_known(namespace, checkpoint_id)
 
     def is_detached(self, checkpoint: Record) -> bool:
         """Report whether a checkpoint descends from one that is missing in the middle of the log."""
@@ -123,7 +135,7 @@ class ThreadLog:
             for record in self._checkpoints.copy().values()
             if namespace in (None, record["namespace"]) and checkpoint_id in (None, record["checkpointId"])
         ]
-        return sorted(records, key=self.get_sequence_number, reverse=True)
+        return sorted(records, key=self.get_position, reverse=True)
 
     def get_parent(self, record: Record) -> Record | None:
         return self._checkpoints.get((record["namespace"], record.get("parentId", "")))
@@ -157,66 +169,45 @@ class ThreadLog:
                     writes[key] = TaskWrite(record["taskPath"], *key, write["channel"], write["value"])
         return sorted(writes.values(), key=lambda write: (write.task_path, write.task_id, write.write_index))
 
-    def _find_successor_id(self, record: Record, commit_time: datetime | None) -> str:
-        other = self.get_checkpoint(record["namespace"], record.get("concurrentId", "")) or {}
-        is_earlier = record.get("creationTime", math.inf) < other.get("creationTime", -math.inf)
-        # After a leader with a fast clock, the commit times of a session stay constant, and so define no order.
-        field = "concurrentId" if is_earlier and commit_time != self._commit_time else "successorId"
-        return str(record.get(field, ""))
+    def _order_by_creation(self, record: Record, concurrent: Record, commit_time: datetime) -> None:
+        """Move the one of two checkpoints that was created later after the other."""
+        self.finish_batch()
+        is_earlier = is_created_before(record, concurrent, commit_time != self._logged_checkpoints[-1].commit_time)
+        later = concurrent if is_earlier else record
+        position = create_position(max(map(self.get_position, (record, concurrent))), later["checkpointId"])
+        self._positions[get_key(later)] = position
+        self.last_position = max(self.last_position, position)
 
-    def _create_sequence_number(self, record: Record, commit_time: datetime | None) -> float:
-        successor_id = self._find_successor_id(record, commit_time)
-        successor_number = self._sequence_numbers.get((record["namespace"], successor_id))
-        if successor_number is None:
-            return self._last_sequence_number
-        return successor_number - 1 + self._last_sequence_number / SEQUENCE_DENOMINATOR
-
-    def _add_checkpoint(self, record: Record, commit_time: datetime | None) -> None:
-        if commit_time and "age" in record:
-            creation_time = int(commit_time.timestamp() * 1000) - record["age"]
-            record["creationTime"] = min(record.get("creationTime", creation_time), creation_time)
+    def _add_checkpoint(self, record: Record, commit_time: datetime) -> None:
         namespace, key = record["namespace"], get_key(record)
-        is_new = key not in self._checkpoints
-        is_missing_parent = is_new and key in self._sequence_numbers
-        if is_missing_parent:
-            # The parent also precedes the branches that were stored since its first child.
-            self._sequence_numbers[key] = -self._last_sequence_number
-        sequence_number = self._sequence_numbers.setdefault(key, self._create_sequence_number(record, commit_time))
-        self._commit_time = commit_time
-        self.next_generation = max(self.next_generation, record.get("generation", 0) + 1)
+        is_missing_parent = key not in self._checkpoints and key in self._parent_keys
+        set_creation_time(record, commit_time)
+        if key not in self._positions:
+            self._positions[key] = (*record.get("follows", ()), record["checkpointId"])
+            if "follows" in record and (concurrent := self.get_checkpoint(namespace, record.get("concurrentId", ""))):
+                self._order_by_creation(record, concurrent, commit_time)
+        position = self._positions[key]
+        self._logged_checkpoints.append(LoggedCheckpoint(record, self._record_count, commit_time))
+        if "follows" not in record:
+            self._undecoded_count = len(self._logged_checkpoints)
         for entry in record["values"]:
             self._values[namespace, entry["channel"], entry["version"]] = entry
         self._pruned_ids.update(dict.fromkeys(record.get("prunedIds", ())))
         latest = self.latest_checkpoints.get(namespace)
         if "parentId" in record:
             parent_key = namespace, record["parentId"]
-            if not self.is_referenced(*parent_key):
-                self._sequence_numbers[parent_key] = -self._last_sequence_number
-                if latest:
-                    self._detached_keys.add(parent_key)
+            if latest and not self.is_referenced(*parent_key):
+                self._detached_keys.add(parent_key)
+            self._parent_keys.add(parent_key)
             if parent_key in self._detached_keys:
                 self._detached_keys.add(key)
-        self._records[sequence_number] = self._checkpoints[key] = self._last_checkpoint = record
+        self._checkpoints[key] = self._last_checkpoint = record
+        self._records.append(record)
         if is_missing_parent:
             self.truncated_channels = {}
-        if is_new:
-            self._keys_by_namespace.setdefault(namespace, []).append(key)
-            if record.get("mayBeCopy"):
-                self._reorder_copies(record)
-        latest = self.latest_checkpoints.get(namespace)
-        if latest is None or self.get_sequence_number(record) >= self.get_sequence_number(latest):
+        self.last_position = max(self.last_position, position)
+        if latest is None or position >= self.get_position(latest):
             self.latest_checkpoints[namespace] = record
-
-    def _reorder_copies(self, record: Record) -> None:
-        follows_parent = self.is_known(record["namespace"], record.get("parentId", ""))
-        numbers = self._copy_order.add_checkpoint(get_key(record), record, follows_parent, self._last_sequence_number)
-        moved_records = {number: self._records.pop(self._sequence_numbers[key]) for key, number in numbers.items()}
-        self._records.update(moved_records)
-        self._sequence_numbers.update(numbers)
-        for key in numbers:
-            if self.latest_checkpoints.get(key[0]) is self._checkpoints[key]:
-                latest_key = max(self._keys_by_namespace[key[0]], key=self._sequence_numbers.__getitem__)
-                self.latest_checkpoints[key[0]] = self._checkpoints[latest_key]
 
 
 def get_key(record: Record) -> tuple[str, str]:

@@ -3,8 +3,8 @@
 Channel values are serialized on the caller's thread, and sessions are used on the background loop.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
-from typing import Any, TypeVar, cast
+from collections.abc import AsyncIterator, Coroutine, Sequence
+from typing import Any, TypeVar
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
@@ -18,23 +18,25 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
+from .._cancellation import defer_cancellation
 from .._errors import HistoryChangedError, InvalidArgumentError
-from .._executor import Executor
+from .._executor import BlockingExecutor, Executor
 from .._process import get_process
 from .._validation import check_unsigned
 from . import _arguments as arguments
 from ._chunks import ChunkEncoder, Record, SerializedValue
 from ._conditions import NewCheckpoint
-from ._copies import ListedCheckpoint
-from ._guard import Dependency
+from ._guard import Dependency, ThreadGuard
 from ._log import ThreadLog, create_record, get_key
-from ._order import RunOrder
+from ._order import FOLLOWS_FIELD
+from ._overlap import RunClock
 from ._owner import ForeignThreadError
 from ._prune import select_latest_records
 from ._reader import ThreadReader
 from ._run import GraphRun, attach_run, get_run, has_inherited_checkpoint_id, is_run_config
 from ._session import ThreadSession
 from ._store import StorePool, ThreadWrite
+from ._versions import convert_versions, remove_padding
 
 _T = TypeVar("_T")
 
@@ -55,8 +57,11 @@ class Operations:
         thread_id = arguments.require_field("thread_id", fields.thread_id)
         namespace = fields.namespace or ""
         run = attach_run(config, thread_id)
-        reader = await self._read_thread(thread_id, run)
+        log, guard = await self._run_in_background(self._store.read_log(thread_id, run))
+        reader = ThreadReader(log, self._serde)
         record = reader.find_checkpoint(namespace, fields.checkpoint_id)
+        if run is None:
+            guard.observe_read(log, namespace, fields.checkpoint_id, record)
         if record is None:
             # The run would start from an empty state, and store that as the latest one.
             needs_checkpoint = is_run_config(config) and not has_inherited_checkpoint_id(config)
@@ -90,7 +95,7 @@ class Operations:
         thread_id, namespace, checkpoint_id = arguments.parse_config({} if config is None else config)
         before_id = None if before is None else arguments.parse_config(before, "before").checkpoint_id
         expected_fields = {} if metadata_filter is None else arguments.check_mapping("filter", metadata_filter)
-        if limit is not None and check_unsigned("limit", limit) == 0:
+        if limit is not None and ((isinstance(limit, int) and limit < 0) or check_unsigned("limit", limit) == 0):
             return
         tuple_count = 0
         run = attach_run(config, thread_id) if config and thread_id and namespace else None
@@ -107,15 +112,11 @@ class Operations:
                     before_id = None
                 else:
                     reader.check_replay(namespace, before_id)
-            listed_after: tuple[str, ...] = ()
             for record in reader.list_checkpoints(namespace, checkpoint_id, before_id):
                 metadata = reader.load_value(record["metadata"])
                 if any(metadata.get(name) != value for name, value in expected_fields.items()):
                     continue
-                entry = reader.load_tuple(listed_id, record)
-                checkpoint = ListedCheckpoint(entry.checkpoint)
-                checkpoint.listed_after, listed_after = listed_after, get_key(record)
-                yield entry._replace(checkpoint=cast(Checkpoint, checkpoint))
+                yield reader.load_tuple(listed_id, record)
                 tuple_count += 1
                 if tuple_count == limit:
                     return
@@ -134,10 +135,12 @@ class Operations:
         arguments.check_mapping("metadata", metadata)
         arguments.check_versions("new_versions", new_versions)
         channel_values = checkpoint["channel_values"]
-        versions = {**checkpoint["channel_versions"], **new_versions}
+        versions = remove_padding({**checkpoint["channel_versions"], **new_versions})
         values = {name: self._serialize(value) for name, value in channel_values.items() if name in new_versions}
         inherited_channels = [name for name in channel_values if name in versions and name not in values]
-        serialized_checkpoint = self._serialize({**checkpoint, "channel_values": {}})
+        stored_checkpoint = convert_versions(checkpoint, remove_padding) | {"channel_values": {}}
+        follows = tuple(sorted(stored_checkpoint.pop(FOLLOWS_FIELD, ()), reverse=True))
+        serialized_checkpoint = self._serialize(stored_checkpoint)
         # get_checkpoint_metadata adds the fields of config, but removes null characters from those of metadata.
         serialized_metadata = self._serialize({**get_checkpoint_metadata(config, metadata), **metadata})
         child = NewCheckpoint(
@@ -148,15 +151,16 @@ class Operations:
             versions,
             inherited_channels,
             is_run_config(config),
+            follows,
         )
         run = get_run(config, thread_id)
-        key, order = (namespace, checkpoint["id"]), run.order if run else RunOrder()
+        clock = run.clock if run else RunClock()
         has_inherited_values = False
 
-        def find_missing_history(log: ThreadLog) -> str | None:
-            return child.find_missing_history(ThreadReader(log, self._serde), run)
+        def find_missing_history(log: ThreadLog, guard: ThreadGuard) -> str | None:
+            return child.find_missing_history(ThreadReader(log, self._serde), run, guard)
 
-        def encode_checkpoint(encoder: ChunkEncoder, log: ThreadLog) -> Record | None:
+        def encode_checkpoint(encoder: ChunkEncoder, log: ThreadLog, guard: ThreadGuard) -> Record | None:
             nonlocal has_inherited_values
             has_inherited_values = child.has_inherited_values(log)
             if not has_inherited_values:
@@ -166,9 +170,8 @@ class Operations:
                 namespace,
                 checkpoint["id"],
                 parentId=fields.checkpoint_id,
-                mayBeCopy=child.may_be_copy() or None,
-                listedAfter=getattr(checkpoint, "listed_after", None),
-                **order.create_fields(log, key, fields.checkpoint_id),
+                follows=child.find_position(log, run, guard)[:-1],
+                **clock.create_fields(checkpoint["id"], child.find_concurrent(log, run)),
                 checkpoint=encoder.encode_value(serialized_checkpoint),
                 metadata=encoder.encode_value(serialized_metadata),
                 values=[
@@ -178,7 +181,8 @@ class Operations:
             )
 
         write = ThreadWrite(checkpoint["id"], run, child.get_dependencies, encode_checkpoint, find_missing_history)
-        order.observe_commit(await self._append_record(thread_id, write), key)
+        log = await self._append_record(thread_id, write)
+        clock.observe_commit(log.get_checkpoint(namespace, checkpoint["id"]) or {})
         # If the parent was pruned during a run, the unchanged values must be stored again.
         if not has_inherited_values:
             return await self.put_checkpoint(config, checkpoint, metadata, versions)
@@ -201,7 +205,7 @@ class Operations:
             for index, (channel, value) in enumerate(writes)
         ]
 
-        def encode_writes(encoder: ChunkEncoder, _: ThreadLog) -> Record:
+        def encode_writes(encoder: ChunkEncoder, *_: object) -> Record:
             entries = [
                 {"writeIndex": write_index, "channel": channel, "value": encoder.encode_value(value)}
                 for write_index, channel, value in serialized_writes
@@ -210,38 +214,46 @@ class Operations:
 
         if serialized_writes:
             key, run = (namespace, checkpoint_id), get_run(config, thread_id)
-            write = ThreadWrite(checkpoint_id, run, lambda _: [Dependency(*key)], encode_writes)
+            write = ThreadWrite(checkpoint_id, run, lambda *_: [Dependency(*key)], encode_writes)
             await self._append_record(thread_id, write)
             if run:
                 run.add_writes(key, [(task_id, write_index) for write_index, _, _ in serialized_writes])
 
-    async def delete_thread(self, thread_id: str) -> None:
-        arguments.check_thread_id("thread_id", thread_id)
-        await self._use_session(thread_id, ThreadSession.delete_session)
+    async def delete_thread(self, thread_id: str, owns_unmarked: bool) -> None:
+        thread_id = arguments.parse_thread_id("thread_id", thread_id)
+        await self._run_write(self._store.use_session(thread_id, lambda session: session.delete_session(owns_unmarked)))
 
-    async def prune_threads(self, thread_ids: Sequence[str], strategy: str) -> None:
-        for index, thread_id in enumerate(arguments.check_sequence("thread_ids", thread_ids)):
-            arguments.check_thread_id(f"thread_ids[{index}]", thread_id)
+    async def prune_threads(self, thread_ids: Sequence[str], strategy: str, owns_unmarked: bool) -> None:
+        thread_ids = [
+            arguments.parse_thread_id(f"thread_ids[{index}]", thread_id)
+            for index, thread_id in enumerate(arguments.check_sequence("thread_ids", thread_ids))
+        ]
         arguments.check_string("strategy", strategy)
         if strategy not in ("keep_latest", "delete"):
             raise InvalidArgumentError(f"strategy is {strategy!r}; expected 'keep_latest' or 'delete'")
+
+        async def retain_latest_records(session: ThreadSession) -> None:
+            await session.retain_records(self._select_latest_records, owns_unmarked)
+
         for thread_id in thread_ids:
             if strategy == "delete":
-                await self.delete_thread(thread_id)
+                await self.delete_thread(thread_id, owns_unmarked)
             else:
-                await self._use_session(thread_id, self._retain_latest_records)
+                await self._run_write(self._store.use_session(thread_id, retain_latest_records))
 
-    async def _retain_latest_records(self, session: ThreadSession) -> None:
-        await session.retain_records(lambda log: select_latest_records(ThreadReader(log, self._serde)))
+    def _select_latest_records(self, log: ThreadLog) -> list[Record]:
+        return select_latest_records(ThreadReader(log, self._serde))
 
     async def _read_thread(self, thread_id: str, run: GraphRun | None) -> ThreadReader:
-        return ThreadReader(await self._run_in_background(self._store.read_log(thread_id, run)), self._serde)
+        log, _ = await self._run_in_background(self._store.read_log(thread_id, run))
+        return ThreadReader(log, self._serde)
 
     async def _append_record(self, thread_id: str, write: ThreadWrite) -> ThreadLog:
-        return await self._run_in_background(self._store.append_record(thread_id, write))
+        return await self._run_write(self._store.append_record(thread_id, write))
 
-    async def _use_session(self, thread_id: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
-        return await self._run_in_background(self._store.use_session(thread_id, operation))
+    async def _run_write(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
+        write = self._run_in_background(coroutine)
+        return await (write if isinstance(self._executor, BlockingExecutor) else defer_cancellation(write))
 
     async def _run_in_background(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
         return await self._executor.run_coroutine(coroutine, get_process().get_loop_thread().loop)

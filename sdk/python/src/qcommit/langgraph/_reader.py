@@ -11,11 +11,10 @@ from .._errors import HistoryChangedError
 from ._arguments import create_config
 from ._chunks import Record
 from ._log import TaskWrite, ThreadLog, get_key
+from ._order import FOLLOWS_FIELD
+from ._versions import add_padding, convert_versions
 
 CheckpointFilter = Callable[[Record], bool]
-
-# With durability "exit", LangGraph stores a first run's initial checkpoint at the end, as a stub with this `step`.
-_STUB_STEP = -2
 
 
 @dataclass(slots=True)
@@ -81,24 +80,6 @@ class ThreadReader:
         _, following = self.find_boundary(namespace, self.create_before_filter(before_id))
         if following and "parentId" in following and not self.find_checkpoint(namespace, following["parentId"]):
             raise HistoryChangedError(f"the state of subgraph {namespace!r} before checkpoint {before_id} was pruned")
-        if following and self._has_ambiguous_order(following, before_id):
-            raise HistoryChangedError(
-                f"the copy of this thread does not determine the state of subgraph {namespace!r} before checkpoint "
-                f"{before_id}; copy the idle thread oldest first to a new thread_id"
-            )
-
-    def _has_ambiguous_order(self, record: Record, before_id: str) -> bool:
-        """Report whether a subgraph's checkpoint was copied after all of the root graph, although its ID is lower.
-
-        If its listing is unknown, it is either older, or from an unfinished run on a slow clock.
-        """
-        if not record.get("mayBeCopy") or "listedAfter" in record:
-            return False
-        root_id = self.get_enclosing_id(record, "")
-        if not root_id or root_id >= before_id or self.log.get_checkpoint("", root_id):
-            return False
-        root = next((entry for entry in self.log.find_checkpoints("", None) if entry.get("mayBeCopy")), None)
-        return root is not None and not self.is_before(record, root)
 
     def find_truncated_channels(self, record: Record, channels: Sequence[str]) -> set[str]:
         """Return the `channels` whose history at `record` leads to a missing ancestor."""
@@ -126,10 +107,12 @@ class ThreadReader:
         checkpoint = self.load_value(record["checkpoint"])
         entries = self.log.get_values(record, checkpoint["channel_versions"])
         checkpoint["channel_values"] = {channel: self.load_value(entry["value"]) for channel, entry in entries.items()}
+        if follows := self.log.get_position(record)[:-1]:
+            checkpoint[FOLLOWS_FIELD] = list(follows)
         parent_id = record.get("parentId")
         return CheckpointTuple(
             config=create_config(thread_id, *get_key(record)),
-            checkpoint=checkpoint,
+            checkpoint=convert_versions(checkpoint, add_padding),
             metadata=self.load_value(record["metadata"]),
             parent_config=create_config(thread_id, record["namespace"], parent_id) if parent_id else None,
             pending_writes=self._load_writes(self.log.get_writes(get_key(record))),
@@ -150,20 +133,7 @@ class ThreadReader:
 
     def is_before(self, record: Record, bound: Record) -> bool:
         bound = self.log.get_checkpoint(record["namespace"], bound["checkpointId"]) or bound
-        if bound["namespace"] != record["namespace"]:
-            # A subgraph's checkpoint can overtake that of the enclosing graph under which it ran, so that is compared.
-            enclosing_id = self.get_enclosing_id(record, bound["namespace"])
-            enclosing = self.log.get_checkpoint(bound["namespace"], enclosing_id)
-            has_later_id = not enclosing and enclosing_id > bound["checkpointId"]
-            if has_later_id and self.load_value(bound["metadata"]).get("step") == _STUB_STEP:
-                return False
-            # A later run can replay an earlier checkpoint. In a copy, only the listing has the original order.
-            is_later_run = not record.get("mayBeCopy") and record.get("generation", 0) > bound.get("generation", 0)
-            is_stored_later = self.log.get_sequence_number(record) > self.log.get_sequence_number(bound)
-            if is_stored_later and (is_later_run or "listedAfter" in record):
-                return False
-            record = enclosing or record
-        return self.log.get_sequence_number(record) < self.log.get_sequence_number(bound)
+        return self.log.get_position(record) < self.log.get_position(bound)
 
     def get_enclosing_id(self, record: Record, namespace: str) -> str:
         return get_enclosing_ids(self.load_value(record["metadata"])).get(namespace, "")

@@ -11,8 +11,9 @@ from weakref import WeakKeyDictionary
 from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
 
-from ._log import CheckpointKey, ThreadLog
-from ._order import RunOrder
+from ._log import ThreadLog
+from ._order import CheckpointKey, Position
+from ._overlap import RunClock
 
 # The field of `configurable` that holds the run. LangGraph copies it to the configs of writes and subgraphs, and omits
 # fields with this prefix from the configs that it streams.
@@ -26,7 +27,9 @@ class GraphRun:
         self.thread_id = thread_id
         # Why a write was refused. LangGraph continues after a failed background write, and must store nothing more.
         self.refusal_reason: str | None = None
-        self.order = RunOrder()
+        # The thread's last position at the run's first read. All checkpoints of the run follow it.
+        self.start_position: Position | None = None
+        self.clock = RunClock()
         self.has_loaded_root = False
         self._last_seen_keys: list[CheckpointKey] = []
         # The task IDs and write indexes, by the key of their checkpoint.
@@ -34,7 +37,8 @@ class GraphRun:
 
     def observe_log(self, log: ThreadLog) -> None:
         """A lost checkpoint is never replaced, so that it also fails all later writes."""
-        self.order.observe_log(log)
+        if self.start_position is None:
+            self.start_position = log.last_position
         if self.find_lost_id(log) is None:
             self._last_seen_keys = log.get_last_keys()
 

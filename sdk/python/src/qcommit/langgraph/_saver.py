@@ -1,6 +1,5 @@
 """The interface of `BaseCheckpointSaver`."""
 
-import secrets
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -21,6 +20,7 @@ from .._executor import BlockingExecutor
 from .._validation import check_control_characters, check_text, check_unsigned, create_type_error
 from ._operations import Operations
 from ._store import StorePool
+from ._versions import create_next_version
 
 
 class QCommitSaver(BaseCheckpointSaver[str]):
@@ -28,6 +28,7 @@ class QCommitSaver(BaseCheckpointSaver[str]):
 
     Each operation is atomic against other workers and crashes. Event loops, threads and forked processes can share a
     saver, with either kind of client. `cache_size` bounds the stored bytes of the threads that stay in memory.
+    `owns_unmarked_threads` asserts that the threads under `prefix` that do not name their saver belong to this one.
     """
 
     def __init__(
@@ -37,6 +38,7 @@ class QCommitSaver(BaseCheckpointSaver[str]):
         prefix: str = "langgraph/",
         serde: SerializerProtocol | None = None,
         cache_size: int = 64 << 20,
+        owns_unmarked_threads: bool = False,
     ) -> None:
         if not isinstance(client, (AsyncClient, Client)):
             raise create_type_error("client", client, "qcommit.AsyncClient or qcommit.Client")
@@ -45,7 +47,10 @@ class QCommitSaver(BaseCheckpointSaver[str]):
             raise create_type_error("serde", serde, "a SerializerProtocol")
         if check_unsigned("cache_size", cache_size) == 0:
             raise InvalidArgumentError("cache_size is 0; expected a positive number of bytes")
+        if not isinstance(owns_unmarked_threads, bool):
+            raise create_type_error("owns_unmarked_threads", owns_unmarked_threads, "bool")
         super().__init__(serde=serde)
+        self._owns_unmarked_threads = owns_unmarked_threads
         async_client = client._async_client if isinstance(client, Client) else client
         self._stores = StorePool(async_client, prefix, cache_size)
         self._executor = async_client._executor
@@ -59,9 +64,7 @@ class QCommitSaver(BaseCheckpointSaver[str]):
         return Operations(self._stores, self.serde, BlockingExecutor(self._executor.dispatchers))
 
     def get_next_version(self, current: str | None, channel: None) -> str:
-        """The random suffix keeps the values of two forks of a thread distinct."""
-        number = 0 if current is None else int(str(current).partition(".")[0])
-        return f"{number + 1:012}.{secrets.token_hex(8)}"
+        return create_next_version(current)
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         return get_result(self._blocking_operations.get_tuple(config))
@@ -124,17 +127,17 @@ class QCommitSaver(BaseCheckpointSaver[str]):
         await self._async_operations.put_writes(config, writes, task_id, task_path)
 
     def delete_thread(self, thread_id: str) -> None:
-        get_result(self._blocking_operations.delete_thread(thread_id))
+        get_result(self._blocking_operations.delete_thread(thread_id, self._owns_unmarked_threads))
 
     async def adelete_thread(self, thread_id: str) -> None:
-        await self._async_operations.delete_thread(thread_id)
+        await self._async_operations.delete_thread(thread_id, self._owns_unmarked_threads)
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
         """Keep each namespace's latest checkpoint, and those that a run needs to continue from it.
 
         The strategy "delete" deletes the threads. Each thread changes atomically.
         """
-        get_result(self._blocking_operations.prune_threads(thread_ids, strategy))
+        get_result(self._blocking_operations.prune_threads(thread_ids, strategy, self._owns_unmarked_threads))
 
     async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
-        await self._async_operations.prune_threads(thread_ids, strategy)
+        await self._async_operations.prune_threads(thread_ids, strategy, self._owns_unmarked_threads)

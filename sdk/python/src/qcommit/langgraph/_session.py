@@ -33,7 +33,7 @@ _EMPTY_SESSION_SIZE = 2048
 # A character of JSON text takes at most 4 bytes in a part, so a part fits in a commit.
 _PART_LENGTH = 2 << 20
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
-_UNREADABLE_ERRORS = NotFoundError, DataLossError, StoreUnavailableError, UnavailableError, PermissionDeniedError
+_UNREADABLE_ERRORS = DataLossError, StoreUnavailableError, UnavailableError, PermissionDeniedError
 _T = TypeVar("_T")
 
 # Returns the record to append to the log, if any. It is called again after a conflict.
@@ -67,7 +67,7 @@ class ThreadSession:
         changes.append(change)
         return await asyncio.shield(task)
 
-    async def retain_records(self, select: Callable[[ThreadLog], list[Record]]) -> None:
+    async def retain_records(self, select: Callable[[ThreadLog], list[Record]], owns_unmarked: bool) -> None:
         """Replace the records atomically with those that `select` returns."""
 
         async def replace_records() -> None:
@@ -76,30 +76,40 @@ class ThreadSession:
                 records = self._log.export_records(records)
                 if self._has_owner:
                     records = self._owner.mark_records(records)
+                else:
+                    await self._check_stored_owner(owns_unmarked)
                 await self._replace_messages(_encode_records(records))
 
         async with self._lock:
             await self._refresh_log()
             await self._retry_write(replace_records)
 
-    async def delete_session(self) -> None:
+    async def delete_session(self, owns_unmarked: bool) -> None:
         async with self._lock:
             self._reset_log()
-            await self._check_stored_owner()
+            await self._check_stored_owner(owns_unmarked)
             await self._client.delete(self._session_id)
 
-    async def _check_stored_owner(self) -> None:
-        metadata = b""
+    async def _check_stored_owner(self, owns_unmarked: bool) -> None:
+        stat, metadata = None, b""
         try:
-            metadata = (await self._client.stat(self._session_id)).metadata or b""
-            if metadata != self._owner.encode_metadata():
-                # Only the first record, which may follow a begin marker, identifies a copied session.
-                for message in (await self._client.read(self._session_id, limit=2)).messages:
-                    self._owner.check_record(_decode_record(message))
+            stat = await self._client.stat(self._session_id)
+            metadata = stat.metadata or b""
+            if metadata == self._owner.encode_metadata():
+                return
+            # Only the first record, which may follow a begin marker, identifies a copied session.
+            records = list(map(_decode_record, (await self._client.read(self._session_id, limit=2)).messages))
+        except NotFoundError:
+            return
         except _UNREADABLE_ERRORS as error:
-            # A deletion must also work for a thread that cannot be read, unless another prefix has created it.
-            if metadata.startswith(METADATA_START) and not isinstance(error, NotFoundError):
+            # A deletion must also work for a thread that cannot be read, unless it may belong to another prefix.
+            if metadata.startswith(METADATA_START) or (stat is None and isinstance(error, UnavailableError)):
                 raise
+            records = []
+        for record in records:
+            self._owner.check_record(record)
+        if not any("owner" in record for record in records):
+            self._owner.check_unmarked_removal(owns_unmarked)
 
     def _reset_log(self) -> None:
         self._log = ThreadLog(self._cipher)
@@ -209,6 +219,7 @@ class ThreadSession:
         try:
             for offset, record in _decode_records(messages):
                 self._apply_record(record, first_index + offset, commit_times[offset])
+            self._log.finish_batch()
         except BaseException:
             self._reset_log()
             raise

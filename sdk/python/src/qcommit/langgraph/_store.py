@@ -20,7 +20,7 @@ from ._guard import Dependency, ThreadGuard
 from ._log import ThreadLog
 from ._owner import ThreadOwner
 from ._run import GraphRun
-from ._session import LOG_SUFFIX, Change, SessionCache, ThreadSession
+from ._session import LOG_SUFFIX, SessionCache, ThreadSession
 
 # Far more than the threads that one process uses during one step of a run.
 _MAX_GUARD_COUNT = 100_000
@@ -31,10 +31,10 @@ class ThreadWrite(NamedTuple):
     # The checkpoint that the record stores or belongs to.
     checkpoint_id: str
     run: GraphRun | None
-    get_dependencies: Callable[[ThreadLog], list[Dependency]]
-    encode_record: Change
+    get_dependencies: Callable[[ThreadLog, ThreadGuard], list[Dependency]]
+    encode_record: Callable[[ChunkEncoder, ThreadLog, ThreadGuard], Record | None]
     # Describes what else the record needs and the log lacks, if anything.
-    find_missing_history: Callable[[ThreadLog], str | None] | None = None
+    find_missing_history: Callable[[ThreadLog, ThreadGuard], str | None] | None = None
 
 
 class _Refusal(NamedTuple):
@@ -55,12 +55,13 @@ class ThreadStore:
         escaped_id = re.sub(r"[%\x00-\x1f\x7f-\x9f]", lambda match: urllib.parse.quote(match[0]), thread_id)
         return await self._sessions.use_session(escaped_id, operation)
 
-    async def read_log(self, thread_id: str, run: GraphRun | None) -> ThreadLog:
+    async def read_log(self, thread_id: str, run: GraphRun | None) -> tuple[ThreadLog, ThreadGuard]:
         log = await self.use_session(thread_id, ThreadSession.read_log)
-        self._get_guard(thread_id).observe_log(log)
+        guard = self._get_guard(thread_id)
+        guard.observe_log(log)
         if run:
             run.observe_log(log)
-        return log
+        return log, guard
 
     async def append_record(self, thread_id: str, write: ThreadWrite) -> ThreadLog:
         """Raise `HistoryChangedError` if the thread has lost a dependency of `write`."""
@@ -101,7 +102,7 @@ class ThreadStore:
         def encode_if_ready(encoder: ChunkEncoder, log: ThreadLog) -> Record | None:
             nonlocal refusal
             refusal = _find_refusal(log, write, guard)
-            return None if refusal else write.encode_record(encoder, log)
+            return None if refusal else write.encode_record(encoder, log, guard)
 
         async def append_change(session: ThreadSession) -> ThreadLog:
             if needs_read:
@@ -119,7 +120,7 @@ def _find_refusal(log: ThreadLog, write: ThreadWrite, guard: ThreadGuard) -> _Re
     run = write.run
     if run and run.refusal_reason:
         return _Refusal(run.refusal_reason)
-    missing = guard.find_missing_dependencies(log, write.get_dependencies(log))
+    missing = guard.find_missing_dependencies(log, write.get_dependencies(log, guard))
     if run:
         # A run stores its checkpoints in order, so it does not wait for a parent.
         lost_id = run.find_lost_id(log) or next((entry.checkpoint_id for entry in missing if entry.is_required), None)
@@ -130,7 +131,7 @@ def _find_refusal(log: ThreadLog, write: ThreadWrite, guard: ThreadGuard) -> _Re
     if missing_id is not None:
         reason = f"checkpoint {missing_id} is missing; the thread was deleted or restored to an earlier state"
         return _Refusal(reason, is_transient=lost_id is None)
-    missing_history = write.find_missing_history(log) if write.find_missing_history else None
+    missing_history = write.find_missing_history(log, guard) if write.find_missing_history else None
     return _Refusal(missing_history) if missing_history else None
 
 
