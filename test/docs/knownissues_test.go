@@ -14,7 +14,7 @@ func TestEveryKnownIssueHasAScript(t *testing.T) {
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, row := range regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)` \\|").FindAllStringSubmatch(section, -1) {
-		if paths, err := fs.Glob(repository, "test/knownbugs/*/"+row[1]+".*"); len(paths) == 0 {
+		if paths, err := fs.Glob(repository, "test/knownbugs/"+row[1]+".*"); len(paths) == 0 {
 			t.Errorf("the known issue %s has no script; error: %v", row[1], err)
 		}
 	}

@@ -1,7 +1,7 @@
 """In the simulation, each sync of one disk takes 1 s, and the erase deadline is 20 s. With --control it takes 20 ms."""
 
-from harness import IS_CONTROL, run_script
-from simulation_seeds import find_failure
+from harness.simulation import find_failure
+from harness.workspace import IS_CONTROL, run_script
 
 
 def run_scenario(workspace):

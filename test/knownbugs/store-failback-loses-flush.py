@@ -5,11 +5,11 @@ import itertools
 import time
 import types
 
-from harness import IS_CONTROL, Cluster, Store, call_node, log, run_script
 from qcommit._call import hash_session_id
-from steps import get_problem_codes
-from store_copy import copy_store
-from store_proxy import StoreProxy
+
+from harness.cluster import Cluster, call_node
+from harness.store import Store, StoreProxy
+from harness.workspace import IS_CONTROL, log_event, run_script
 
 
 def find_session_id(partition):
@@ -21,7 +21,7 @@ def run_scenario(workspace):
     original, copy = (Store(workspace, failure_rate=0, latency_ms=1) for _ in range(2))
     target = types.SimpleNamespace(port=original.port)
     url = original.get_url("cluster", StoreProxy(target).port)
-    cluster = Cluster(workspace, "node", url, ["--flush-interval", "1h"], node_count=4)
+    cluster = Cluster(workspace, "node", [url] * 4, ["--flush-interval", "1h"])
     cluster.initialize_nodes()
     cluster.run_command("flush")
     time.sleep(15)  # The first publications and moves of a new cluster end.
@@ -34,18 +34,18 @@ def run_scenario(workspace):
 
     cluster.commit_messages(first_id, ["first commit"])
     cluster.commit_messages(second_id, ["second commit"])
-    copy_store(original, copy)
+    original.copy_objects(copy)
     assert flush_session(first_id)
     target.port = copy.port
     time.sleep(5 if IS_CONTROL else 0)
-    log("the flush into the copy has succeeded:", flush_session(second_id))
+    log_event("the flush into the copy has succeeded:", flush_session(second_id))
     target.port = original.port
     deadline = time.monotonic() + 30
     while time.monotonic() < deadline:
         flush_session(second_id)
         if "second commit" in workspace.run_command("export", "--store", url, check=False).stdout:
             return None
-    return f"the bucket lacks an acknowledged commit; status reports {get_problem_codes(cluster)}"
+    return f"the bucket lacks an acknowledged commit; status reports {cluster.get_problem_codes()}"
 
 
 run_script(run_scenario)

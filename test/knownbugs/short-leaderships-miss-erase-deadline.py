@@ -1,7 +1,7 @@
 """In the simulation, the leader of a partition is isolated every 0.8 s. With --control that happens every 2 s."""
 
-from harness import IS_CONTROL, run_script
-from simulation_seeds import find_failure
+from harness.simulation import find_failure
+from harness.workspace import IS_CONTROL, run_script
 
 
 def run_scenario(workspace):

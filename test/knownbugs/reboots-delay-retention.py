@@ -9,7 +9,9 @@ import sys
 import time
 import uuid
 
-from harness import IS_CONTROL, Cluster, Store, run_script
+from harness.cluster import Cluster
+from harness.store import Store
+from harness.workspace import IS_CONTROL, run_script
 
 RETENTION_SECONDS, DOWNTIME_SECONDS, UPTIME_SECONDS = 40, 30, 15
 
@@ -35,7 +37,7 @@ def run_scenario(workspace):
             node.start_process()
         cluster.wait_until_ready()
         time.sleep(UPTIME_SECONDS)
-    if cluster.read_session("chat/1"):
+    if cluster.read_messages("chat/1") != "not_found":
         return (
             f"the session is readable {time.monotonic() - flush_time:.0f} s after its flush, "
             f"with a retention of {RETENTION_SECONDS} s"

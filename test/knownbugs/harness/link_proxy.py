@@ -4,7 +4,8 @@ import os
 import socket
 import threading
 
-from harness import Node, allocate_port
+from harness.cluster import Node
+from harness.workspace import allocate_port
 
 
 def find_socket_owner(local_port, remote_port):

@@ -7,7 +7,9 @@
 import shutil
 import time
 
-from harness import IS_CONTROL, Cluster, Store, get_variant, log_event, run_script
+from harness.cluster import Cluster
+from harness.store import Store
+from harness.workspace import IS_CONTROL, get_variant, log_event, run_script
 
 TIMEOUT = 60
 

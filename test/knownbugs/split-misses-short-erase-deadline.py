@@ -1,8 +1,8 @@
 """In the simulation, a partition splits five times, the erase deadline is 10 s, and store calls take 60 to 240 ms.
 With --control they take a quarter as long."""
 
-from harness import IS_CONTROL, run_script
-from simulation_seeds import find_failure
+from harness.simulation import find_failure
+from harness.workspace import IS_CONTROL, run_script
 
 
 def run_scenario(workspace):

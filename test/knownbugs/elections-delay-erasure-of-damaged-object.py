@@ -3,7 +3,7 @@ deadline. With --control they get one new leader."""
 
 import subprocess
 
-from harness import IS_CONTROL, run_script
+from harness.workspace import IS_CONTROL, run_script
 
 
 def run_scenario(_workspace):

@@ -4,7 +4,9 @@
 import os
 import time
 
-from harness import IS_CONTROL, Cluster, Store, encode_base64, run_script
+from harness.cluster import Cluster, encode_base64
+from harness.store import Store
+from harness.workspace import IS_CONTROL, run_script
 
 ERASE_DEADLINE = 30
 

@@ -6,7 +6,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, Cluster, Store, run_script
+from harness.cluster import Cluster
+from harness.store import Store
+from harness.workspace import IS_CONTROL, run_script
 
 RATE, CLIENT_COUNT = (200, 3) if IS_CONTROL else (20_000, 300)
 

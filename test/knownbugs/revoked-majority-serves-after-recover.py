@@ -4,18 +4,17 @@
 --variant cloned-disks: copies of all disks start with the same store and addresses in another network segment.
 --control pauses the replaced nodes instead. For cloned-disks, it flushes before the copies start."""
 
-import os
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, Store, call_node, log, run_script, wait_until
-from link_proxy import ClonedNode, ProxiedNode
-from steps import get_variant, log_result, snapshot_disks
-from store_proxy import StoreProxy
+from harness.cluster import Cluster, call_node
+from harness.link_proxy import ClonedNode, ProxiedNode
+from harness.store import Store, StoreProxy
+from harness.workspace import IS_CONTROL, get_variant, log_event, log_result, run_script, wait_until
 
 
 def start_cluster(workspace, name, store_urls, init_flags, segment=0):
-    cluster = Cluster(workspace, name, store_urls[0], node_count=0)
+    cluster = Cluster(workspace, name, [])
     cluster.nodes = [
         ProxiedNode(workspace, f"{name}-{index}", url, segment=segment) for index, url in enumerate(store_urls)
     ]
@@ -78,13 +77,10 @@ def run_restore_variant(workspace, store):
 
 def run_cloned_disks_variant(workspace, store):
     original = start_original_cluster(workspace, [store.get_url("cluster")] * 3)
-    directories = snapshot_disks(original)
+    directories = original.snapshot_disks()
     wait_until(lambda: "error" not in original.call_api("delete", session_id="chat/1"), 60, "delete after snapshot")
     if IS_CONTROL:
         original.run_command("flush")
-    # The clones represent other machines, so they must not share the position files of the original nodes.
-    for node in original.get_status()["nodes"]:
-        os.remove(f"/dev/shm/qcommit-{os.geteuid()}-{node['node_id']}")
     clones = [ClonedNode(node, directory, 1) for node, directory in zip(original.nodes, directories, strict=True)]
     return detect_split_brain(clones[0], original)
 
@@ -99,8 +95,8 @@ def detect_split_brain(stale_node, cluster):
         if is_stale or is_committed:
             last_time = time.monotonic() - start_time
         time.sleep(0.05)
-    log("chat/2 in the other cluster:", cluster.read_session("chat/2"))
-    log("commit to the other cluster:", cluster.commit_messages("chat/2", ["kept"]))
+    log_event("chat/2 in the other cluster:", cluster.read_messages("chat/2"))
+    log_event("commit to the other cluster:", cluster.commit_messages("chat/2", ["kept"]))
     if stale_count or commit_count:
         return (
             f"{stale_node.name} returned a deleted session {stale_count} times and acknowledged "

@@ -1,0 +1,1 @@
+"""Starts a fake store and qcommit nodes as separate processes. Run the scripts from the project's root."""
