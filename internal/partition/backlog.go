@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 )
 
@@ -86,21 +87,21 @@ func (p *partition) getBufferStartIndex() uint64 {
 	if len(p.backlog.memtables) > 0 {
 		return p.backlog.memtables[0].StartIndex
 	}
-	return p.memtables[0].startIndex
+	return p.memtables[0].StartIndex
 }
 
 // findSealedMemtable returns the first memtable that was sealed after the log index, or nil. A spilled one has
 // no records.
-func (p *partition) findSealedMemtable(index uint64) *memtable {
+func (p *partition) findSealedMemtable(index uint64) *session.Memtable {
 	if later := p.backlog.getMemtablesAfter(index); len(later) > 0 {
 		next := later[0]
-		return &memtable{
-			startIndex: next.StartIndex, sealIndex: next.SealIndex, size: next.Size,
-			firstWriteAt: next.firstWriteAt, sealedAt: next.sealedAt, isSpilled: true,
+		return &session.Memtable{
+			StartIndex: next.StartIndex, SealIndex: next.SealIndex, Size: next.Size,
+			FirstWriteAt: next.firstWriteAt, SealedAt: next.sealedAt, IsSpilled: true,
 		}
 	}
 	for _, table := range p.memtables {
-		if table.sealIndex > index {
+		if table.SealIndex > index {
 			return table
 		}
 	}
@@ -153,13 +154,13 @@ func (p *partition) SkipReplay() (appliedIndex uint64, err error) {
 		}
 	}
 	s.unclaimedTables = unclaimed
-	return p.getActiveMemtable().startIndex, nil
+	return p.getActiveMemtable().StartIndex, nil
 }
 
 // canAdoptTable reports whether table continues the state, and the WAL has every effect of its entries: their
 // commit index, the changes of the membership, and the groups that splits have created.
 func (p *partition) canAdoptTable(table *backlog.Table) bool {
-	source, appliedIndex := table.GetSource(), p.getActiveMemtable().startIndex
+	source, appliedIndex := table.GetSource(), p.getActiveMemtable().StartIndex
 	return source.Incarnation == p.group.Log().GetIncarnation() &&
 		table.GetStartIndex() <= appliedIndex && appliedIndex < table.GetSealIndex() &&
 		p.manager.options.Log.ContainsPosition(source.BootId, source.Sequence)
@@ -170,7 +171,7 @@ func (p *partition) adoptTable(table *backlog.Table) error {
 	now := p.manager.host.Now()
 	active := p.getActiveMemtable()
 	for _, summary := range table.GetMemtables() {
-		if summary.SealIndex <= active.startIndex {
+		if summary.SealIndex <= active.StartIndex {
 			continue
 		}
 		for _, entry := range summary.ManifestEntries {
@@ -178,7 +179,7 @@ func (p *partition) adoptTable(table *backlog.Table) error {
 				return err
 			}
 		}
-		active.startIndex, active.manifestEntries = summary.SealIndex, nil
+		active.StartIndex = summary.SealIndex
 		p.backlog.addMemtable(spilledMemtable{summary, now, now})
 		p.lastVersion = max(p.lastVersion, summary.LastVersion)
 		p.manager.spilledBytes += summary.Size
@@ -190,32 +191,31 @@ func (p *partition) adoptTable(table *backlog.Table) error {
 
 // recordManifestEntry keeps an applied edit, publication or split for adoptTable.
 func (p *partition) recordManifestEntry(index uint64, data []byte) {
-	active := p.getActiveMemtable()
 	entry := &backlogpb.BacklogEntry{Index: index, Data: slices.Clone(data)}
-	active.manifestEntries = append(p.getEntriesAfterCheckpoint(active.manifestEntries), entry)
+	p.manifestEntries = append(p.listManifestEntries(index), entry)
 }
 
-// getEntriesAfterCheckpoint returns those of entries that the checkpoint's manifest does not contain.
-func (p *partition) getEntriesAfterCheckpoint(entries []*backlogpb.BacklogEntry) []*backlogpb.BacklogEntry {
-	return slices.DeleteFunc(slices.Clone(entries), func(entry *backlogpb.BacklogEntry) bool {
-		return entry.Index <= p.checkpoint.LogIndex
+// listManifestEntries returns those before endIndex that neither the checkpoint's manifest nor a spilled memtable has.
+func (p *partition) listManifestEntries(endIndex uint64) []*backlogpb.BacklogEntry {
+	return slices.DeleteFunc(slices.Clone(p.manifestEntries), func(entry *backlogpb.BacklogEntry) bool {
+		return entry.Index <= max(p.checkpoint.LogIndex, p.memtables[0].StartIndex) || entry.Index >= endIndex
 	})
 }
 
 // loadMemtable builds the sealed memtable of the log entries (startIndex, sealIndex) again. It also returns
 // their data.
-func loadMemtable(log logstore.Reader, startIndex, sealIndex uint64, pacer *pacing.Pacer) (*memtable, [][]byte, error) {
-	table := newMemtable(startIndex, nil)
-	table.sealIndex = sealIndex
+func loadMemtable(log logstore.Reader, startIndex, sealIndex uint64, pacer *pacing.Pacer) (*session.Memtable, [][]byte, error) {
+	table := session.NewMemtable(startIndex, nil)
+	table.SealIndex = sealIndex
 	data := make([][]byte, 0, sealIndex-startIndex)
-	var batch recordBatch
+	var batch session.RecordBatch
 	for index := startIndex + 1; index < sealIndex; {
 		entries, err := log.Entries(index, sealIndex, loadBatchSize)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, entry := range entries {
-			if err := table.addEntry(entry, &batch); err != nil {
+			if err := addEntry(table, entry, &batch); err != nil {
 				return nil, nil, fmt.Errorf("decode log index %d: %w", index, err)
 			}
 			data = append(data, entry.Data)
@@ -227,7 +227,7 @@ func loadMemtable(log logstore.Reader, startIndex, sealIndex uint64, pacer *paci
 }
 
 // addEntry indexes the records of entry, if it has any.
-func (m *memtable) addEntry(entry *raftpb.Entry, batch *recordBatch) error {
+func addEntry(table *session.Memtable, entry *raftpb.Entry, batch *session.RecordBatch) error {
 	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
 		return nil
 	}
@@ -235,8 +235,8 @@ func (m *memtable) addEntry(entry *raftpb.Entry, batch *recordBatch) error {
 		return err
 	}
 	reader := logentry.NewRecordReader(entry.Data)
-	for batch.readRecords(&reader) {
-		m.addRecords(entry.GetIndex(), batch)
+	for batch.ReadRecords(&reader) {
+		table.AddRecords(entry.GetIndex(), batch)
 	}
 	return reader.Err
 }

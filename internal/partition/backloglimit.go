@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/session"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -46,7 +47,7 @@ func (u *uploader) needsEarlySeal(age, splitDelay time.Duration) bool {
 }
 
 // admitToBacklog returns buffer_full unless both the partition's backlog and the node's buffer can take write.
-func (p *partition) admitToBacklog(write *queuedWrite, quorumFill float64) *pb.Error {
+func (p *partition) admitToBacklog(write session.Request, quorumFill float64) *pb.Error {
 	m, limiter := p.manager, &p.flusher.uploader.limiter
 	retryAfter := limiter.GetRetryDelay(m.host.Now(), m.admission.IsLightClient(write.ClientKey))
 	if retryAfter > 0 && !write.IsDelete {

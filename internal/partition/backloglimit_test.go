@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 )
 
 func TestSlowStoreSealsMemtablesEarly(t *testing.T) {
@@ -27,8 +28,8 @@ func TestSlowStoreSealsMemtablesEarly(t *testing.T) {
 		t.Errorf("a requested split does not postpone the early seal by %v", maxSplitDelay)
 	}
 	for age, expected := range map[time.Duration]bool{maxAge - 1: true, maxAge: false} {
-		active := &memtable{}
-		active.size, active.firstWriteAt = maxSplitCopySize+1, manager.host.Now()-age
+		active := &session.Memtable{}
+		active.Size, active.FirstWriteAt = maxSplitCopySize+1, manager.host.Now()-age
 		if actual := s.shouldFlushAgain(active); actual != expected {
 			t.Errorf("shouldFlushAgain is %t at the age %v, expected %t", actual, age, expected)
 		}

@@ -3,6 +3,7 @@ package partition
 import (
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 )
 
@@ -10,10 +11,10 @@ import (
 // They start at flushedHigh, and the tree has the messages before. The prefix is shorter than the range only if
 // it fills a page.
 func (v *sessionView) appendBufferedCommits(
-	buffered []liveCommit, sessionID string, low, high uint64,
-) (_ []liveCommit, flushedHigh uint64, err error) {
+	buffered []session.LiveCommit, sessionID string, low, high uint64,
+) (_ []session.LiveCommit, flushedHigh uint64, err error) {
 	for _, records := range v.chains {
-		buffered, high = records.appendLiveCommits(buffered, low, high)
+		buffered, high = records.AppendLiveCommits(buffered, low, high)
 	}
 	if low >= high || len(v.backlog) == 0 {
 		return buffered, high, nil
@@ -30,7 +31,7 @@ func (v *sessionView) appendBufferedCommits(
 
 func (v *sessionView) findSpilledCommits(
 	sessionID string, low, high uint64,
-) (spilled []liveCommit, flushedHigh uint64, isPageFull bool, err error) {
+) (spilled []session.LiveCommit, flushedHigh uint64, isPageFull bool, err error) {
 	flushedHigh = high
 	size, flushedIndex := 0, v.tree.Manifest().FlushedIndex
 	err = v.backlog.VisitCommits(v.tree, sessionID, low, high, func(commit backlog.Commit) bool {
@@ -38,7 +39,7 @@ func (v *sessionView) findSpilledCommits(
 			flushedHigh = commit.NextIndex
 		} else {
 			spilled = append(spilled, newLiveCommit(commit))
-			flushedHigh = spilled[0].firstIndex
+			flushedHigh = spilled[0].FirstIndex
 		}
 		size += int(commit.PayloadSize) + messageOverhead*int(commit.NextIndex-commit.FirstIndex)
 		// The margin allows for payloads that are larger than their messages, so the page ends where it would

@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -101,7 +102,7 @@ func (m *Manager) isBufferUnderPressure(group *replication.Group) bool {
 }
 
 func getAdmissionSize(write *backend.Write) int64 {
-	return int64(len(write.Payload)+len(write.SessionID)+write.GetMetadataSize()) + recordOverhead
+	return int64(len(write.Payload)+len(write.SessionID)+write.GetMetadataSize()) + session.RecordOverhead
 }
 
 // admit returns buffer_full unless the buffer has space for write.

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -42,7 +43,7 @@ type cacheFill struct {
 	previous *tree.Tree
 	manifest *format.Manifest
 	// Earlier fills have copied the first copiedCount memtables.
-	memtables   []*memtable
+	memtables   []*session.Memtable
 	copiedCount int
 }
 
@@ -100,9 +101,9 @@ func (m *Manager) getCacheFillTimeout() time.Duration {
 // startEarlyCacheFill copies a memtable while the leader uploads it, so that its entries leave memory early.
 // Only the one that follows the open tree qualifies, so a backlog displaces nothing in the cache. The cache also serves
 // only one previous rewrite version of a session, which must be that of the tree.
-func (p *partition) startEarlyCacheFill(sealed *memtable) {
-	if p.tree != nil && sealed.startIndex <= p.getBufferStartIndex() {
-		p.startCacheFill(sealed.sealIndex)
+func (p *partition) startEarlyCacheFill(sealed *session.Memtable) {
+	if p.tree != nil && sealed.StartIndex <= p.getBufferStartIndex() {
+		p.startCacheFill(sealed.SealIndex)
 	}
 }
 
@@ -110,18 +111,18 @@ func (p *partition) startEarlyCacheFill(sealed *memtable) {
 func (p *partition) startCacheFill(sealIndex uint64) {
 	m, queue := p.manager, &p.cacheFills
 	fill := &cacheFill{manager: m, log: p.group.Log(), previous: p.tree, manifest: p.manifest}
-	for table := p.findSealedMemtable(0); table != nil && table.sealIndex <= sealIndex; {
+	for table := p.findSealedMemtable(0); table != nil && table.SealIndex <= sealIndex; {
 		fill.memtables = append(fill.memtables, table)
-		if table.sealIndex <= queue.sealIndex {
+		if table.SealIndex <= queue.sealIndex {
 			fill.copiedCount++
 		}
-		table = p.findSealedMemtable(table.sealIndex)
+		table = p.findSealedMemtable(table.SealIndex)
 	}
 	if fill.copiedCount == len(fill.memtables) || !m.options.DiskCache.IsEnabled() {
 		return
 	}
-	queue.sealIndex = fill.memtables[len(fill.memtables)-1].sealIndex
-	if fill.memtables[0].isSpilled {
+	queue.sealIndex = fill.memtables[len(fill.memtables)-1].SealIndex
+	if fill.memtables[0].IsSpilled {
 		p.requestWarming(queue.sealIndex) // Without findPreviousHead, a truncation drops the earlier messages.
 	}
 	if !m.shouldFillCache() {
@@ -136,7 +137,7 @@ func (p *partition) startCacheFill(sealIndex uint64) {
 func (p *partition) startCacheFillTask(f *cacheFill, predecessor *cacheFillTask) *cacheFillTask {
 	m := p.manager
 	ctx, cancel := context.WithCancel(m.ctx)
-	task := &cacheFillTask{f.memtables[f.copiedCount].startIndex, cancel, sched.NewFuture[struct{}](m.options.Runtime)}
+	task := &cacheFillTask{f.memtables[f.copiedCount].StartIndex, cancel, sched.NewFuture[struct{}](m.options.Runtime)}
 	if f.previous != nil {
 		f.previous.Retain()
 	}
@@ -147,7 +148,7 @@ func (p *partition) startCacheFillTask(f *cacheFill, predecessor *cacheFillTask)
 			if err := f.copyMemtable(ctx, index); err != nil {
 				m.host.Post(func() { p.discardCacheFill(f.memtables[index]) })
 			}
-			f.log.UnpinEntries(f.memtables[index].sealIndex)
+			f.log.UnpinEntries(f.memtables[index].SealIndex)
 		}
 		if f.previous != nil {
 			f.previous.Release()
@@ -158,10 +159,10 @@ func (p *partition) startCacheFillTask(f *cacheFill, predecessor *cacheFillTask)
 }
 
 // discardCacheFill leaves the commits of tables to the warming of the cache.
-func (p *partition) discardCacheFill(tables ...*memtable) {
+func (p *partition) discardCacheFill(tables ...*session.Memtable) {
 	for _, table := range tables {
-		p.manager.options.DiskCache.CountDiscardedBytes(table.size)
-		p.requestWarming(table.sealIndex)
+		p.manager.options.DiskCache.CountDiscardedBytes(table.Size)
+		p.requestWarming(table.SealIndex)
 	}
 }
 
@@ -180,7 +181,7 @@ func (f *cacheFill) copyMemtable(ctx context.Context, index int) error {
 		return err
 	}
 	hashRange, writer := keyspace.GetRange(f.manifest), m.options.DiskCache.NewWriter(ctx)
-	for sessionIndex, sessionID := range source.table.sessionIDs.iterateStrings() {
+	for sessionIndex, sessionID := range source.table.IterateSessions() {
 		if !hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
 			continue
 		}
@@ -220,11 +221,11 @@ func (f *cacheFill) describeRewrite(index int, change tree.SessionChange) commit
 // memtable, whose records are not in memory.
 func (f *cacheFill) findPreviousHead(index int, sessionID string) (format.Head, bool) {
 	for index--; index >= 0; index-- {
-		if f.memtables[index].isSpilled {
+		if f.memtables[index].IsSpilled {
 			return format.Head{}, false
 		}
-		if records, isFound := f.memtables[index].findChain(getSessionKey(sessionID)); isFound {
-			return f.memtables[index].getHead(records.last), true
+		if head, isFound := f.memtables[index].FindHead(session.NewKey(sessionID)); isFound {
+			return head, true
 		}
 	}
 	head, isFound, err := f.previous.GetHead(sessionID)

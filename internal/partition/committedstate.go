@@ -5,61 +5,77 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// These methods, and getHead, implement committedState.
-
-func (p *partition) getMemtables() []*memtable { return p.memtables }
-
-func (p *partition) isFirstInMemtable(key sessionKey) bool {
-	_, hasRecord := p.getActiveMemtable().findChain(key)
-	return !hasRecord || p.flusher.hasPendingSeal()
+// committedState implements session.CommittedState.
+type committedState struct {
+	partition *partition
+	// pages and quorumFill belong to the write that is being evaluated.
+	pages      tree.Pages
+	quorumFill float64
 }
 
-func (p *partition) isUncertainVersion(version uint64) bool {
-	return format.IsUncertainVersion(p.manifest, version)
+func (c *committedState) GetHead(sessionID string, key session.Key) (format.Head, error) {
+	return c.partition.getHead(sessionID, key, c.pages)
 }
 
-func (p *partition) findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error) {
-	flushed := p.getCachedTree(pages)
-	earlier, isFound, err := p.backlog.index.FindDedup(flushed, write.SessionHash, write.DedupKey, write.CommitIDTime)
+func (c *committedState) GetMemtables() []*session.Memtable { return c.partition.memtables }
+
+func (c *committedState) IsFirstInMemtable(key session.Key) bool {
+	_, hasRecord := c.partition.getActiveMemtable().FindChain(key)
+	return !hasRecord || c.partition.flusher.hasPendingSeal()
+}
+
+func (c *committedState) IsUncertainVersion(version uint64) bool {
+	return format.IsUncertainVersion(c.partition.manifest, version)
+}
+
+func (c *committedState) FindIndexedDedupRecord(write *backend.Write) (format.DedupRecord, bool, error) {
+	flushed := c.partition.getCachedTree(c.pages)
+	earlier, isFound, err := c.partition.backlog.index.FindDedup(flushed, write.SessionHash, write.DedupKey, write.CommitIDTime)
 	if isFound || err != nil {
 		return earlier, isFound, err
 	}
 	return flushed.FindDedup(write.DedupKey, write.CommitIDTime)
 }
 
-func (p *partition) isIndexedReplay(write *backend.Write, pages tree.Pages) (bool, error) {
-	return isRememberedRequest(p.getCachedTree(pages), write)
+func (c *committedState) IsIndexedReplay(write *backend.Write) (bool, error) {
+	return isRememberedRequest(c.partition.getCachedTree(c.pages), write)
 }
 
-func (p *partition) isCommitIDExpired(idTime int64) bool {
-	expired := format.GetExpiredCommitIDTimes(p.tree.Manifest())
+func (c *committedState) IsCommitIDExpired(idTime int64) bool {
+	expired := format.GetExpiredCommitIDTimes(c.partition.tree.Manifest())
 	if idTime > expired.Max {
 		return false
 	}
 	// A gap admits only current IDs, so that the result for an old one does not depend on other clients' writes.
-	window := p.manager.options.Settings.Get().DedupWindow
-	return expired.ContainsTime(idTime) || idTime < p.group.GetConfirmedTime().Add(-window).UnixMicro()
+	window := c.partition.manager.options.Settings.Get().DedupWindow
+	return expired.ContainsTime(idTime) || idTime < c.partition.group.GetConfirmedTime().Add(-window).UnixMicro()
 }
 
-func (p *partition) getDedupLoss() *formatpb.DedupLoss { return p.manifest.DedupLoss }
+func (c *committedState) GetDedupLoss() *formatpb.DedupLoss { return c.partition.manifest.DedupLoss }
 
-func (p *partition) measureWriteAge(firstSendTime time.Time) (age, window time.Duration) {
-	options := &p.manager.options
+func (c *committedState) MeasureWriteAge(firstSendTime time.Time) (age, window time.Duration) {
+	options := &c.partition.manager.options
 	window = options.Settings.Get().DedupWindow
-	if expiryWindow := p.tree.Manifest().ExpiryWindow; expiryWindow != 0 {
+	if expiryWindow := c.partition.tree.Manifest().ExpiryWindow; expiryWindow != 0 {
 		window = min(window, time.Duration(expiryWindow)*time.Microsecond)
 	}
 	return options.Runtime.Now().Sub(firstSendTime), window
 }
 
-func (p *partition) admitWrite(write queuedWrite, head format.Head, quorumFill float64) *pb.Error {
-	if err := p.checkIndexBudget(write.Write, head); err != nil {
+func (c *committedState) AdmitWrite(write session.Request, head format.Head) *pb.Error {
+	if err := c.partition.checkIndexBudget(write.Write, head); err != nil {
 		return err
 	}
-	return p.admitToBacklog(&write, quorumFill)
+	return c.partition.admitToBacklog(write, c.quorumFill)
+}
+
+// isRememberedRequest needs only the flushed tree, because an unflushed write still has its deduplication record.
+func isRememberedRequest(flushed *tree.Tree, write *backend.Write) (bool, error) {
+	return flushed.HasRequest(write.SessionHash, format.GetRequestDigest(&write.DedupKey, write.Fingerprint))
 }

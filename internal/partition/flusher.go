@@ -169,16 +169,16 @@ func (f *flusher) hasPendingSeal() bool { return f.sealer.sealIndex > f.partitio
 func (f *flusher) needsSeal() bool {
 	p, m := f.partition, f.partition.manager
 	active := p.getActiveMemtable()
-	if active.size == 0 || f.hasPendingSeal() || p.writer.largeWrites.current != nil {
+	if active.Size == 0 || f.hasPendingSeal() || p.writer.largeWrites.current != nil {
 		return false
 	}
-	age, splitDelay := m.host.Now()-active.firstWriteAt, f.splitter.getSealDelay()
-	hasWaiter := f.requests.hasWaiterAfter(active.startIndex) && age >= splitDelay
+	age, splitDelay := m.host.Now()-active.FirstWriteAt, f.splitter.getSealDelay()
+	hasWaiter := f.requests.hasWaiterAfter(active.StartIndex) && age >= splitDelay
 	isUnderPressure := p.getMemtableCount() == 1 && m.isBufferUnderPressure(p.group)
 	return f.uploader.needsEarlySeal(age, splitDelay) || f.sealer.isDue(sealConditions{
-		size: active.size, sizeLimit: m.getMemtableSize(),
+		size: active.Size, sizeLimit: m.getMemtableSize(),
 		age: age, ageLimit: m.getFlushInterval() + splitDelay,
-		isRequested: hasWaiter || isUnderPressure || f.splitter.requestedAt > active.firstWriteAt,
+		isRequested: hasWaiter || isUnderPressure || f.splitter.requestedAt > active.FirstWriteAt,
 		canUpload:   len(f.uploader.uploads) < maxUploadCount && f.uploader.manifestSize.err == nil,
 	})
 }
@@ -188,7 +188,7 @@ func (f *flusher) publishIfDue() {
 	if f.publisher.isPublishing || !f.publisher.hasUnstoredManifest() && !f.lineage.needsRepublication {
 		return
 	}
-	isFlushDue := p.getActiveMemtable().size > 0 || len(f.uploader.uploads) > 0
+	isFlushDue := p.getActiveMemtable().Size > 0 || len(f.uploader.uploads) > 0
 	hasNewFlush := p.manifest.FlushedIndex != p.published.FlushedIndex || p.isPublicationPending
 	maxDelay := min(m.options.FlushInterval, m.options.Settings.Get().GetEraseSchedule().MaxPause)
 	if isFlushDue && !hasNewFlush && f.edits.mayWaitForFlush(m.host.Now(), maxDelay) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 )
 
 func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
@@ -19,11 +19,11 @@ func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
 		commitCount, payloadSize int
 		expected                 bool
 	}{{9, 0, false}, {11, 0, true}, {1, 1 << 20, true}} {
-		table := newMemtable(0, nil)
+		table := session.NewMemtable(0, nil)
 		addCommit := func(sessionID string, payloadSize int) {
-			r := logentry.Record{SessionID: []byte(sessionID), Payload: make([]byte, payloadSize)}
-			r.Head.Version = table.lastVersion + 1
-			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.SessionID))
+			r := session.Record{SessionID: []byte(sessionID), Payload: make([]byte, payloadSize)}
+			r.Head.Version = table.LastVersion + 1
+			table.Size += table.AddRecord(1, &r, session.NewKey(sessionID))
 		}
 		for index := range 10 {
 			addCommit(fmt.Sprint("cold-", index), 0)

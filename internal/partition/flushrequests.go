@@ -43,8 +43,8 @@ func (r flushRequests) failAll(err error) {
 func (f *flusher) requestFlush() *sched.Future[struct{}] {
 	p := f.partition
 	active := p.getActiveMemtable()
-	index := active.startIndex
-	if active.size > 0 {
+	index := active.StartIndex
+	if active.Size > 0 {
 		index++
 	} else if p.getMemtableCount() == 1 {
 		index = 0

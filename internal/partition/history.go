@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -45,8 +46,8 @@ func (p *partition) startHistoryAfterRecovery() {
 	if len(membership.Members) > 1 || p.manifest.LogIndex >= membership.Index {
 		return
 	}
-	edit, proposed := format.NewEdit(p.manifest), &p.writer.evaluator.overlay
-	edit.HistoryVersion = format.DrawHistoryVersion(proposed.lastVersion, p.manager.options.Runtime.Uint64())
+	edit, lastVersion := format.NewEdit(p.manifest), max(p.lastVersion, p.manifest.HistoryVersion)
+	edit.HistoryVersion = format.DrawHistoryVersion(lastVersion, p.manager.options.Runtime.Uint64())
 	p.flusher.proposeEdit(edit)
-	proposed.lastVersion = edit.HistoryVersion
+	p.writer.evaluator = session.NewEvaluator(&p.writer.committed, edit.HistoryVersion)
 }

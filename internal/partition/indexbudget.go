@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -37,7 +38,7 @@ func (p *partition) hasFullIndex() bool {
 
 // checkIndexBudget refuses a commit that enlarges the full index of any voter. head is that of its session.
 func (p *partition) checkIndexBudget(write *backend.Write, head format.Head) *pb.Error {
-	addsKey := getLiveVersion(head) == 0 || write.HasCommitID && write.CommitIDTime == 0
+	addsKey := session.GetLiveVersion(head) == 0 || write.HasCommitID && write.CommitIDTime == 0
 	growsIndex := addsKey || write.GetMetadataSize() > len(head.Metadata)
 	if write.IsDelete || !growsIndex || !p.hasFullIndex() {
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/session"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -29,26 +30,26 @@ type largeWrite struct {
 // See journal/isolation.md.
 type largeWrites struct {
 	// sessions holds current and the elements of waiting.
-	sessions map[sessionKey]*largeWrite
+	sessions map[session.Key]*largeWrite
 	waiting  []*largeWrite
 	// current is nil or admitted. No seal is proposed before its record.
 	current *largeWrite
 	window  fragmentWindow
 }
 
-func (l *largeWrites) hasSession(key sessionKey) bool { return l.sessions[key] != nil }
+func (l *largeWrites) hasSession(key session.Key) bool { return l.sessions[key] != nil }
 
 // addWrite requires that the session of write has no large write.
 func (l *largeWrites) addWrite(write queuedWrite) {
 	if l.sessions == nil {
-		l.sessions = map[sessionKey]*largeWrite{}
+		l.sessions = map[session.Key]*largeWrite{}
 	}
-	l.sessions[write.key] = &largeWrite{queuedWrite: write}
-	l.waiting = append(l.waiting, l.sessions[write.key])
+	l.sessions[write.Key] = &largeWrite{queuedWrite: write}
+	l.waiting = append(l.waiting, l.sessions[write.Key])
 }
 
 func (l *largeWrites) addSuccessor(write queuedWrite) {
-	large := l.sessions[write.key]
+	large := l.sessions[write.Key]
 	large.successors = append(large.successors, write)
 }
 
@@ -74,11 +75,11 @@ func (l *largeWrites) takeAll() []*largeWrite {
 // deferWrite takes over write and returns true if it is large or follows a deferred one to its session.
 func (w *writer) deferWrite(write queuedWrite) bool {
 	switch p := w.partition; {
-	case write.isFragmented:
+	case write.IsFragmented:
 		return false
-	case w.largeWrites.hasSession(write.key):
+	case w.largeWrites.hasSession(write.Key):
 		w.largeWrites.addSuccessor(write)
-	case w.pageLoads.hasSession(write.key):
+	case w.pageLoads.hasSession(write.Key):
 		w.pageLoads.addSuccessor(write)
 	case len(write.Payload) > p.manager.options.FragmentSize:
 		w.largeWrites.addWrite(write)
@@ -131,15 +132,15 @@ func (p *partition) advanceLargeWrites() bool {
 		l.current = next
 	}
 	current := l.current
-	if w.pageLoads.hasSession(current.key) || !w.proposeFragments(current) || !w.hasCapacity() {
+	if w.pageLoads.hasSession(current.Key) || !w.proposeFragments(current) || !w.hasCapacity() {
 		return false
 	}
 	final := current.queuedWrite
 	final.Write = new(*current.Write)
 	final.Payload = current.fragments.Encode()
-	final.isFragmented = true
+	final.IsFragmented = true
 	w.proposeEntry([]queuedWrite{final})
-	if w.pageLoads.hasSession(current.key) {
+	if w.pageLoads.hasSession(current.Key) {
 		return false
 	}
 	w.endLargeWrite(current)
@@ -157,7 +158,7 @@ func (w *writer) admitLargeWrite(write *largeWrite) bool {
 	}
 	now := p.group.GetCommitTime().UnixMicro()
 	return w.acceptWrite(write.queuedWrite, now, p.group.LimitCommitTime(now), p.group.GetQuorumFill(),
-		&logentry.Record{})
+		&session.Record{})
 }
 
 // proposeFragments fills the window, and returns true once the whole payload is proposed.
@@ -180,14 +181,14 @@ func (w *writer) proposeFragments(write *largeWrite) bool {
 
 func (w *writer) endLargeWrite(write *largeWrite) {
 	w.largeWrites.current = nil
-	delete(w.largeWrites.sessions, write.key)
+	delete(w.largeWrites.sessions, write.Key)
 	w.partition.queue = slices.Insert(w.partition.queue, 0, write.successors...)
 }
 
 // refuseLargeWrites answers the deferred writes. None has a record, so none takes effect.
 func (w *writer) refuseLargeWrites(err *pb.Error) {
 	if current := w.largeWrites.current; current != nil {
-		w.pageLoads.endLoad(current.key)
+		w.pageLoads.endLoad(current.Key)
 	}
 	for _, write := range w.largeWrites.takeAll() {
 		w.refuse(write.queuedWrite, err)

@@ -4,12 +4,13 @@ import (
 	"math"
 
 	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/session"
 )
 
 // estimateInflowRate returns the bytes per second that the node's leaders received while table was active. It is
 // infinite for a full memtable, which was sealed at an unknown time before the end of its flush interval.
-func (m *Manager) estimateInflowRate(table *memtable) float64 {
-	if table.size >= m.getMemtableSize() {
+func (m *Manager) estimateInflowRate(table *session.Memtable) float64 {
+	if table.Size >= m.getMemtableSize() {
 		return math.Inf(1)
 	}
 	leaderCount := 0
@@ -18,7 +19,7 @@ func (m *Manager) estimateInflowRate(table *memtable) float64 {
 			leaderCount++
 		}
 	}
-	return float64(table.size) * float64(leaderCount) / m.getFlushInterval().Seconds()
+	return float64(table.Size) * float64(leaderCount) / m.getFlushInterval().Seconds()
 }
 
 // updateUrgency makes late flushes urgent if a caller waits for them, a buffer is filling or commits are throttled.

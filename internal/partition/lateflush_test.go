@@ -8,6 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/session"
 )
 
 func TestBacklogDrainsAtFourTimesItsInflowUnlessUrgent(t *testing.T) {
@@ -37,12 +38,12 @@ func TestBacklogDrainsAtFourTimesItsInflowUnlessUrgent(t *testing.T) {
 			manager.partitions = []*partition{{flusher: f}, {flusher: f}, {}}
 			time.Sleep(time.Hour)
 			manager.options.Scheduler.RecordInflow(3600*test.inflowRate<<20, 0)
-			table := &memtable{size: test.size << 20}
+			table := &session.Memtable{Size: test.size << 20}
 			target := &upload{inflowRate: manager.estimateInflowRate(table)}
 			f.updateUrgency(test.quorumFill)
 			startTime := time.Now()
 			for range test.expectedRate + 1 {
-				f.uploader.waitForLateFlush(target, table.size)
+				f.uploader.waitForLateFlush(target, table.Size)
 			}
 			expected := time.Duration(test.size) * time.Second
 			if elapsed := time.Since(startTime).Round(time.Millisecond); elapsed != expected {

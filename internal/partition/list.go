@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -31,8 +32,8 @@ type listView struct {
 	backlog     backlog.Index
 	lastHash    uint64
 	nextVersion uint64
-	// memtables is oldest first. Only sessionIDs, metadata, lastRecords and records may be used.
-	memtables []memtable
+	// memtables is oldest first. Only their heads may be read.
+	memtables []*session.Memtable
 }
 
 // ListPartition implements backend.Backend.
@@ -72,11 +73,8 @@ func (m *Manager) ListPartition(
 func (p *partition) acquireListView() (listView, error) {
 	view := listView{tree: p.tree, backlog: p.backlog.index, lastHash: p.manifest.LastHash}
 	view.nextVersion = max(p.lastVersion, p.manifest.HistoryVersion) + 1
-	for _, table := range p.memtables {
-		view.memtables = append(view.memtables, *table)
-	}
-	active := &view.memtables[len(view.memtables)-1]
-	active.lastRecords = slices.Clone(active.lastRecords)
+	view.memtables = slices.Clone(p.memtables)
+	view.memtables[len(view.memtables)-1] = p.getActiveMemtable().CopyHeads()
 	p.tree.Retain()
 	return view, nil
 }
@@ -135,15 +133,15 @@ func (s *listScan) isListed(sessionID string, head *format.Head) bool {
 }
 
 // addMemtables takes the oldest memtable first. Their IDs are not sorted.
-func (s *listScan) addMemtables(tables []memtable) {
+func (s *listScan) addMemtables(tables []*session.Memtable) {
 	var liveIDs, skippedIDs []string
 	for _, table := range slices.Backward(tables) {
-		for index, sessionID := range table.sessionIDs.iterateStrings() {
+		for index, sessionID := range table.IterateSessions() {
 			if !strings.HasPrefix(sessionID, s.request.Prefix) || sessionID <= s.request.AfterSessionId ||
 				s.isAfterLastID(sessionID) || s.heads[sessionID] != nil {
 				continue
 			}
-			head := new(table.getHead(table.lastRecords[index]))
+			head := new(table.GetSessionHead(index))
 			s.heads[sessionID] = head
 			if s.isListed(sessionID, head) {
 				liveIDs = append(liveIDs, sessionID)

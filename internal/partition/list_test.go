@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -15,14 +16,14 @@ import (
 // listModel has two sorted sources, oldest first, and three newer memtables.
 type listModel struct {
 	sources   [2]map[string]format.Head
-	memtables []memtable
+	memtables []*session.Memtable
 	newest    map[string]format.Head
 }
 
 func drawListModel(t *rapid.T) (m listModel) {
 	m.newest = map[string]format.Head{}
 	for index := range len(m.sources) + 3 {
-		heads, table := map[string]format.Head{}, newMemtable(0, nil)
+		heads, table := map[string]format.Head{}, session.NewMemtable(0, nil)
 		for _, id := range rapid.SliceOfN(rapid.StringMatching(`[a-f]{1,2}`), 0, 40).Draw(t, "ids") {
 			heads[id] = format.Head{
 				Version: uint64(index + 1), IsDeleted: rapid.Bool().Draw(t, "is deleted"),
@@ -34,7 +35,7 @@ func drawListModel(t *rapid.T) (m listModel) {
 		if index < len(m.sources) {
 			m.sources[index] = heads
 		} else {
-			m.memtables = append(m.memtables, *table)
+			m.memtables = append(m.memtables, table)
 		}
 	}
 	return m

@@ -23,6 +23,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
@@ -114,7 +115,7 @@ type Manager struct {
 	entryBuffer    []byte
 	pacer          roundPacer
 	congestion     congestion
-	appliedRecords recordBatch
+	appliedRecords session.RecordBatch
 
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64
@@ -343,7 +344,7 @@ func (m *Manager) GetReports() []Report {
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, localTime)
 		}
 		for _, table := range p.memtables {
-			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.oldestRemovalTime)
+			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.OldestRemovalTime)
 		}
 		for _, table := range p.backlog.index {
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.GetOldestRemovalTime())

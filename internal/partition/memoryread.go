@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -34,8 +34,7 @@ func (v *sessionView) isNearEnd(messageIndex uint64) bool {
 	}
 	recordCount := 0
 	for _, c := range v.chains {
-		for index := c.last; index != noRecord; index = c.records.getElement(index).previous {
-			r := c.records.getElement(index)
+		for r := range c.IterateRecords() {
 			if r.MessageCount > 0 && r.Head.NextIndex-uint64(r.MessageCount) <= messageIndex {
 				return true
 			}
@@ -48,12 +47,12 @@ func (v *sessionView) isNearEnd(messageIndex uint64) bool {
 	return true
 }
 
-func (v *sessionView) readPayloadFromMemory(r *indexedRecord) ([]byte, error) {
-	data := v.log.GetDataInMemory(r.entryIndex)
-	if data == nil || r.Flags&logentry.IsFragmented != 0 {
+func (v *sessionView) readPayloadFromMemory(r *session.IndexedRecord) ([]byte, error) {
+	data := v.log.GetDataInMemory(r.EntryIndex)
+	if data == nil || r.Flags&session.IsFragmented != 0 {
 		return nil, backend.ErrWouldBlock
 	}
-	return data[r.payloadOffset:][:r.payloadSize:r.payloadSize], nil
+	return data[r.PayloadOffset:][:r.PayloadSize:r.PayloadSize], nil
 }
 
 func (v *sessionView) reserveMemory(ctx context.Context, size int) error {

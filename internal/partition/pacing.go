@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/session"
 )
 
 const (
@@ -19,10 +20,10 @@ const (
 
 // newFlushSchedule returns the schedule for a sealed memtable. Its deadline counts from the seal, so a flush
 // that waited for others or is retried catches up at full speed.
-func (m *Manager) newFlushSchedule(table *memtable) *pacing.Schedule {
-	period := min(table.sealedAt-table.firstWriteAt, maxPacedFlushTime, m.getFlushInterval()/2)
-	rate := float64(table.size) / (flushDutyCycle * max(period, time.Millisecond).Seconds())
-	return pacing.NewSchedule(m.options.Runtime, rate, table.sealedAt+period)
+func (m *Manager) newFlushSchedule(table *session.Memtable) *pacing.Schedule {
+	period := min(table.SealedAt-table.FirstWriteAt, maxPacedFlushTime, m.getFlushInterval()/2)
+	rate := float64(table.Size) / (flushDutyCycle * max(period, time.Millisecond).Seconds())
+	return pacing.NewSchedule(m.options.Runtime, rate, table.SealedAt+period)
 }
 
 // needsFullSpeed is false for a spilled backlog, which waitForLateFlush paces.

@@ -8,6 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/session"
 )
 
 func TestFlushIsPacedUnlessUrgent(t *testing.T) {
@@ -31,13 +32,13 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 				Settings: clustersettings.NewCurrent(clustersettings.GetDefaults()),
 			}}
 			time.Sleep(test.fillTime)
-			table := &memtable{size: 64 << 20, sealedAt: test.fillTime}
+			table := &session.Memtable{Size: 64 << 20, SealedAt: test.fillTime}
 			schedule := manager.newFlushSchedule(table)
 			f := &flusher{flushTerm: flushTerm{partition: &partition{manager: manager}}}
 			f.uploader.uploads = []*upload{{schedule: schedule}}
 			test.prepare(f)
 			f.expediteUrgentUploads()
-			pause := pacing.NewPacer(pacing.WithSchedule(t.Context(), schedule)).CountBytes(int(table.size))
+			pause := pacing.NewPacer(pacing.WithSchedule(t.Context(), schedule)).CountBytes(int(table.Size))
 			if pause.Round(time.Millisecond) != test.expected {
 				t.Errorf("%s: the flush pauses for %v, expected %v", name, pause, test.expected)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -36,7 +37,7 @@ type pageLoads struct {
 	handler pageLoadHandler
 	// wakeGroup is called when a load ends, because other writes may have waited for it.
 	wakeGroup func()
-	sessions  map[sessionKey]*pageLoad
+	sessions  map[session.Key]*pageLoad
 	// ordered is sorted by deadline, and may contain loads that have ended.
 	ordered []*pageLoad
 }
@@ -51,17 +52,17 @@ type pageLoadHandler interface {
 func (l *pageLoads) addLoad(write queuedWrite, deadline time.Duration, cancel context.CancelFunc) *pageLoad {
 	load := &pageLoad{writes: []queuedWrite{write}, deadline: deadline, cancel: cancel}
 	if l.sessions == nil {
-		l.sessions = map[sessionKey]*pageLoad{}
+		l.sessions = map[session.Key]*pageLoad{}
 	}
-	l.sessions[write.key] = load
+	l.sessions[write.Key] = load
 	l.ordered = append(l.ordered, load)
 	return load
 }
 
-func (l *pageLoads) hasSession(key sessionKey) bool { return l.sessions[key] != nil }
+func (l *pageLoads) hasSession(key session.Key) bool { return l.sessions[key] != nil }
 
 func (l *pageLoads) addSuccessor(write queuedWrite) {
-	load := l.sessions[write.key]
+	load := l.sessions[write.Key]
 	load.writes = append(load.writes, write)
 }
 
@@ -70,7 +71,7 @@ func (l *pageLoads) completeLoad(load *pageLoad, pages tree.Pages, err error) {
 	if load.writes == nil {
 		return
 	}
-	writes := l.endLoad(load.writes[0].key)
+	writes := l.endLoad(load.writes[0].Key)
 	if err != nil {
 		l.handler.refuseWrites(writes, newIndexError(err))
 	} else {
@@ -79,7 +80,7 @@ func (l *pageLoads) completeLoad(load *pageLoad, pages tree.Pages, err error) {
 }
 
 // endLoad ends the load of a session, if it has one, and returns its writes.
-func (l *pageLoads) endLoad(key sessionKey) (writes []queuedWrite) {
+func (l *pageLoads) endLoad(key session.Key) (writes []queuedWrite) {
 	if load := l.sessions[key]; load != nil {
 		load.cancel()
 		writes, load.writes = load.writes, nil
@@ -97,7 +98,7 @@ func (l *pageLoads) refuseExpiredLoads(maxDeadline time.Duration, err *pb.Error)
 		case oldest.deadline > maxDeadline:
 			return
 		default:
-			writes := l.endLoad(oldest.writes[0].key)
+			writes := l.endLoad(oldest.writes[0].Key)
 			l.handler.refuseWrites(writes, err)
 		}
 	}
@@ -165,7 +166,7 @@ func (w *writer) handleIndexError(write queuedWrite, err error) {
 // resumeWrites puts the writes of a load before all later ones. The record of a large write has stayed
 // largeWrites.current, so that no seal separates it from its fragments.
 func (w *writer) resumeWrites(writes []queuedWrite, pages tree.Pages) {
-	if writes[0].isFragmented {
+	if writes[0].IsFragmented {
 		w.largeWrites.current.pages = pages
 		return
 	}
@@ -176,7 +177,7 @@ func (w *writer) resumeWrites(writes []queuedWrite, pages tree.Pages) {
 func (w *writer) refuseWrites(writes []queuedWrite, err *pb.Error) {
 	for _, write := range writes {
 		w.refuse(write, err)
-		if write.isFragmented {
+		if write.IsFragmented {
 			w.endLargeWrite(w.largeWrites.current)
 		}
 	}

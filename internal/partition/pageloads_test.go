@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -27,7 +28,8 @@ func (r *loadRecorder) refuseWrites(writes []queuedWrite, _ *pb.Error) {
 }
 
 func newQueuedWrite(sessionID string, requestID uint64) queuedWrite {
-	return queuedWrite{Write: &backend.Write{RequestID: requestID}, key: getSessionKey(sessionID)}
+	write := &backend.Write{RequestID: requestID}
+	return queuedWrite{Request: session.Request{Write: write, Key: session.NewKey(sessionID)}}
 }
 
 func TestLateResultOfAnExpiredPageLoadLeavesTheNextLoadAlone(t *testing.T) {

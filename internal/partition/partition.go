@@ -15,10 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/gen/backlogpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -54,10 +56,12 @@ type partition struct {
 	lastOpened *format.Manifest
 	backlog    partitionBacklog
 	// memtables holds those that are not spilled. It is oldest first and ends with the active one.
-	memtables []*memtable
+	memtables []*session.Memtable
+	// manifestEntries holds the recent entries that change or publish the manifest.
+	manifestEntries []*backlogpb.BacklogEntry
 	// lastReleased is nil or the newest flushed memtable. It has the heads of most active sessions, which
 	// would otherwise need a lookup in the tree.
-	lastReleased  *memtable
+	lastReleased  *session.Memtable
 	bufferedBytes int64
 	lastVersion   uint64
 
@@ -81,7 +85,7 @@ type partition struct {
 	lastStoreError                       string
 }
 
-func (p *partition) getActiveMemtable() *memtable { return p.memtables[len(p.memtables)-1] }
+func (p *partition) getActiveMemtable() *session.Memtable { return p.memtables[len(p.memtables)-1] }
 
 func (p *partition) containsHash(hash uint64) bool {
 	return p.manifest != nil && hash >= p.group.ID() && hash <= p.manifest.LastHash
@@ -110,7 +114,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
 	p.isPublicationPending = logentry.PrecedesPublication(manifest, index)
 	p.recordManifestTime()
-	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
+	p.memtables, p.lastVersion = []*session.Memtable{session.NewMemtable(index, nil)}, manifest.LastVersion
 	p.backlog, p.checkpoint = newPartitionBacklog(p.manager.ctx), manifest
 	p.requestWarming(index)
 	p.openPublishedTree()
@@ -128,7 +132,7 @@ func (p *partition) releaseState() {
 	}
 	p.replaceTree(nil)
 	p.releaseBacklog()
-	p.lastReleased = nil
+	p.lastReleased, p.manifestEntries = nil, nil
 	p.addBufferedBytes(-p.bufferedBytes)
 }
 
@@ -189,12 +193,12 @@ func (p *partition) Apply(index uint64, data []byte) error {
 		p.applyFragment(index, data)
 	case logentry.Seal:
 		sealed := p.getActiveMemtable()
-		sealed.sealIndex = index
-		sealed.sealedAt = p.manager.host.Now()
-		if sealed.size == 0 { // Only a recovery seals an empty memtable.
-			sealed.firstWriteAt = sealed.sealedAt
+		sealed.SealIndex = index
+		sealed.SealedAt = p.manager.host.Now()
+		if sealed.Size == 0 { // Only a recovery seals an empty memtable.
+			sealed.FirstWriteAt = sealed.SealedAt
 		}
-		p.memtables = append(p.memtables, newMemtable(index, sealed))
+		p.memtables = append(p.memtables, session.NewMemtable(index, sealed))
 		p.startEarlyCacheFill(sealed)
 	case logentry.Edit:
 		err = p.applyEdit(index, body)
@@ -219,24 +223,25 @@ func (p *partition) Apply(index uint64, data []byte) error {
 
 func (p *partition) applyWrites(index uint64, data []byte) error {
 	active := p.getActiveMemtable()
-	previousSize := active.size
+	previousSize := active.Size
 	if previousSize == 0 {
-		active.firstWriteAt = p.manager.host.Now()
+		active.FirstWriteAt = p.manager.host.Now()
 	}
-	active.size += entryOverhead + int64(len(data))
+	active.Size += session.EntryOverhead + int64(len(data))
 	reader := logentry.NewRecordReader(data)
-	for batch := &p.manager.appliedRecords; batch.readRecords(&reader); {
-		active.size += active.addRecords(index, batch)
-		p.commitCount += uint64(batch.count)
-		for offset := 0; offset < batch.count && len(p.watches) > 0; offset++ {
-			p.wakeWatches(string(batch.records[offset].SessionID))
+	for batch := &p.manager.appliedRecords; batch.ReadRecords(&reader); {
+		active.Size += active.AddRecords(index, batch)
+		records := batch.GetRecords()
+		p.commitCount += uint64(len(records))
+		for offset := 0; offset < len(records) && len(p.watches) > 0; offset++ {
+			p.wakeWatches(string(records[offset].SessionID))
 		}
 	}
-	p.lastVersion = max(p.lastVersion, active.lastVersion)
+	p.lastVersion = max(p.lastVersion, active.LastVersion)
 	p.writtenBytes += uint64(len(data))
-	p.addBufferedBytes(active.size - previousSize)
+	p.addBufferedBytes(active.Size - previousSize)
 	if p.writer != nil {
-		p.writer.completeProposal(index, active.size-previousSize)
+		p.writer.completeProposal(index, active.Size-previousSize)
 	}
 	return reader.Err
 }
@@ -291,14 +296,14 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 		return nil
 	}
 	// The checkpoint can lag by the whole buffer, which a full disk could not hold twice.
-	unpublished := p.memtables[slices.IndexFunc(p.memtables, func(table *memtable) bool {
+	unpublished := p.memtables[slices.IndexFunc(p.memtables, func(table *session.Memtable) bool {
 		return !p.isPublished(table)
 	})]
-	if err := p.group.PrepareFork(unpublished.startIndex, index); err != nil {
+	if err := p.group.PrepareFork(unpublished.StartIndex, index); err != nil {
 		return err
 	}
 	p.setManifest(left)
-	p.group.Fork(right.FirstHash, index, membership.Members, unpublished.startIndex, format.EncodeManifest(p.published))
+	p.group.Fork(right.FirstHash, index, membership.Members, unpublished.StartIndex, format.EncodeManifest(p.published))
 	if child := p.manager.findPartition(right.FirstHash); child != nil && child.lineage.lastNumber == 0 {
 		child.inheritLineage(p)
 	}
@@ -338,10 +343,10 @@ func (p *partition) recordStoreResult(operation string, err error) {
 
 // getHead returns the committed head of a session, whose key is key. A missing session has the zero
 // Head, and a deleted one may have a tombstone. The error can be a *tree.PageMissError.
-func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) (format.Head, error) {
+func (p *partition) getHead(sessionID string, key session.Key, pages tree.Pages) (format.Head, error) {
 	for _, table := range slices.Backward(p.memtables) {
-		if chain, ok := table.findChain(key); ok {
-			return table.getHead(chain.last), nil
+		if head, isFound := table.FindHead(key); isFound {
+			return head, nil
 		}
 	}
 	flushed := p.getCachedTree(pages)
@@ -349,8 +354,8 @@ func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) 
 		return head, err
 	}
 	if p.lastReleased != nil {
-		if chain, ok := p.lastReleased.findChain(key); ok {
-			return p.lastReleased.getHead(chain.last), nil
+		if head, isFound := p.lastReleased.FindHead(key); isFound {
+			return head, nil
 		}
 	}
 	head, _, err := flushed.GetHead(sessionID)
@@ -358,24 +363,14 @@ func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) 
 }
 
 // getSessionBytes returns the size of a session's unflushed payloads.
-func (p *partition) getSessionBytes(write *queuedWrite) int64 {
+func (p *partition) getSessionBytes(write session.Request) int64 {
 	size := p.backlog.sessionBytes[uint64(write.SessionHash)]
 	for _, table := range p.memtables {
-		if slot := table.sessions.find(write.key); slot != nil {
-			size += slot.getPayloadBytes()
-		}
+		size += table.GetPayloadBytes(write.Key)
 	}
 	return size
 }
 
-// getLiveVersion returns 0 for a session that is missing or deleted.
-func getLiveVersion(head format.Head) uint64 {
-	if head.IsDeleted {
-		return 0
-	}
-	return head.Version
-}
-
-func (p *partition) isPublished(table *memtable) bool {
-	return table.sealIndex != 0 && table.sealIndex <= p.published.FlushedIndex
+func (p *partition) isPublished(table *session.Memtable) bool {
+	return table.SealIndex != 0 && table.SealIndex <= p.published.FlushedIndex
 }

@@ -80,11 +80,11 @@ func (p *partition) restartOpen() {
 // installTree releases the part of the buffer that manifest replaces. opened is the tree of manifest, or nil.
 func (p *partition) installTree(manifest *format.Manifest, opened *tree.Tree) {
 	p.releaseSpilledMemtables(manifest.FlushedIndex)
-	for p.memtables[0].sealIndex != 0 && p.memtables[0].sealIndex <= manifest.FlushedIndex {
-		p.addBufferedBytes(-p.memtables[0].size)
+	for p.memtables[0].SealIndex != 0 && p.memtables[0].SealIndex <= manifest.FlushedIndex {
+		p.addBufferedBytes(-p.memtables[0].Size)
 		p.lastReleased = nil
 		if p.flusher != nil {
-			p.manager.drainedBytes += p.memtables[0].size
+			p.manager.drainedBytes += p.memtables[0].Size
 			p.lastReleased = p.memtables[0]
 		}
 		p.memtables = slices.Delete(p.memtables, 0, 1)

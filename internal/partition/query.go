@@ -8,6 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -93,7 +94,7 @@ func querySession[T any](
 		var miss *tree.PageMissError
 		confirm := reuseBarrier(confirmedGroup)
 		value, err := queryAfter(m, uint64(keyspace.HashSessionID(sessionID)), confirm, func(p *partition) (T, error) {
-			head, err := p.getHead(sessionID, getSessionKey(sessionID), pages)
+			head, err := p.getHead(sessionID, session.NewKey(sessionID), pages)
 			if err == nil {
 				return query(p, head)
 			}
@@ -132,10 +133,10 @@ func copyMetadata(head format.Head) []byte { return append([]byte(nil), head.Met
 // Stat implements backend.Backend.
 func (m *Manager) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
 	return querySession(ctx, m, request.SessionId, func(p *partition, head format.Head) (*pb.StatResponse, error) {
-		if getLiveVersion(head) == 0 {
+		if session.GetLiveVersion(head) == 0 {
 			return nil, newNotFoundError(request.SessionId)
 		}
-		if p.isUncertainVersion(head.Version) {
+		if format.IsUncertainVersion(p.manifest, head.Version) {
 			head.Metadata = ""
 		}
 		return &pb.StatResponse{

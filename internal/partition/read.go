@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -36,7 +37,7 @@ const (
 type sessionView struct {
 	head format.Head
 	// chains is newest first.
-	chains  []chain
+	chains  []session.Chain
 	backlog backlog.Index
 	log     *logstore.Group
 	tree    *tree.Tree
@@ -115,17 +116,17 @@ func isSnapshotReleased(err error) bool {
 }
 
 func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, mayWait bool) (sessionView, error) {
-	key := getSessionKey(request.SessionId)
+	key := session.NewKey(request.SessionId)
 	switch {
-	case mayWait && getLiveVersion(head) == request.GetAfterVersion():
+	case mayWait && session.GetLiveVersion(head) == request.GetAfterVersion():
 		return sessionView{watch: p.addWatch(request.SessionId)}, nil
-	case getLiveVersion(head) == 0:
+	case session.GetLiveVersion(head) == 0:
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
 	view := sessionView{head: head, backlog: p.backlog.index, log: p.group.Log(), tree: p.tree}
 	view.manifest = p.manifest
 	for _, table := range slices.Backward(p.memtables) {
-		if records, ok := table.findChain(key); ok {
+		if records, ok := table.FindChain(key); ok {
 			view.chains = append(view.chains, records)
 		}
 	}
@@ -234,7 +235,7 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 // collectCommits returns the commits of a prefix of the messages [low, high): first from the tree,
 // then from the log.
 func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low, high uint64) (*page, error) {
-	buffered, flushedHigh, err := v.appendBufferedCommits(make([]liveCommit, 0, 16), sessionID, low, high)
+	buffered, flushedHigh, err := v.appendBufferedCommits(make([]session.LiveCommit, 0, 16), sessionID, low, high)
 	if err != nil {
 		return nil, err
 	}
@@ -266,9 +267,9 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 		if collected.size >= pageSize {
 			break
 		}
-		data, err := v.readPayload(commit.indexedRecord)
+		data, err := v.readPayload(commit.IndexedRecord)
 		if err == nil {
-			err = collected.addCommit(commit.withPayload(data))
+			err = collected.addCommit(commit.WithPayload(data))
 		}
 		if err != nil {
 			return nil, err
@@ -279,7 +280,7 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 
 // reservePayloads reserves a page of size bytes plus the unflushed commits that it may take. Their decoded size
 // is known only once they are loaded, and is reserved before they are decoded.
-func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []liveCommit) error {
+func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []session.LiveCommit) error {
 	if v.isMemoryOnly {
 		return nil // Such a read copies no payload.
 	}
@@ -287,7 +288,7 @@ func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []
 		if size >= pageSize {
 			break
 		}
-		payloadSize, err := v.readPayloadSize(commit.indexedRecord)
+		payloadSize, err := v.readPayloadSize(commit.IndexedRecord)
 		if err != nil {
 			return err
 		}

@@ -69,8 +69,8 @@ func (v *listView) listRecentSessions(request *pb.ListPartitionRequest) (*pb.Lis
 // scanMemtables visits the heads with prefix, from the newest memtable to the oldest.
 func (v *listView) scanMemtables(prefix string, visit headVisitor) {
 	for _, table := range slices.Backward(v.memtables) {
-		for index, sessionID := range table.sessionIDs.iterateStrings() {
-			if strings.HasPrefix(sessionID, prefix) && !visit(sessionID, table.getHead(table.lastRecords[index])) {
+		for index, sessionID := range table.IterateSessions() {
+			if strings.HasPrefix(sessionID, prefix) && !visit(sessionID, table.GetSessionHead(index)) {
 				return
 			}
 		}

@@ -12,10 +12,10 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -45,9 +45,9 @@ var flushScratches = mempool.New(func() *flushScratch { return &flushScratch{} }
 
 // writeRun uploads the live messages of a sealed memtable that are in the range of manifest.
 func (m *Manager) writeRun(
-	ctx context.Context, job *tree.Job, log *logstore.Group, table *memtable, manifest *format.Manifest,
+	ctx context.Context, job *tree.Job, log *logstore.Group, table *session.Memtable, manifest *format.Manifest,
 ) (*formatpb.Edit, error) {
-	size := table.size
+	size := table.Size
 	if err := m.uploadMemory.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (m *Manager) writeRun(
 	})
 	defer releaseEntries()
 	if err := source.readEntries(log); err != nil {
-		return nil, fmt.Errorf("read log entries %d to %d: %w", table.startIndex+1, table.sealIndex, err)
+		return nil, fmt.Errorf("read log entries %d to %d: %w", table.StartIndex+1, table.SealIndex, err)
 	}
 	table = source.table
 	sessions := func(yield func(tree.SessionChange) bool) {
@@ -71,17 +71,17 @@ func (m *Manager) writeRun(
 		source.yieldChanges(yield)
 	}
 	input := tree.FlushInput{
-		FlushedIndex: table.sealIndex, LastVersion: max(table.lastVersion, manifest.LastVersion), Sessions: sessions,
-		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.commitIDTimes.Max,
-		CommitIDTimeGaps: table.commitIDTimes.Gaps, OldestCommitTime: table.oldestCommitTime,
-		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
-		Requests: table.collectRequests(), HasMetadata: table.metadata.getCount() > 0,
+		FlushedIndex: table.SealIndex, LastVersion: max(table.LastVersion, manifest.LastVersion), Sessions: sessions,
+		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.CommitIDTimes.Max,
+		CommitIDTimeGaps: table.CommitIDTimes.Gaps, OldestCommitTime: table.OldestCommitTime,
+		HasOpaqueCommitIDs: table.HasOpaqueCommitIDs, OldestRemovalTime: table.OldestRemovalTime,
+		Requests: table.CollectRequests(), HasMetadata: table.HasMetadata(),
 		PreviousVersion: source.findPreviousVersion(),
 	}
 	settings := m.options.Settings.Get()
 	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.GetEraseSchedule())
 	if !input.HasOwnDedupFile || slices.ContainsFunc(manifest.DedupSections, format.HasSessionIDs) {
-		input.OldestDeleteTime = table.oldestDeleteTime
+		input.OldestDeleteTime = table.OldestDeleteTime
 	}
 	edit, err := m.options.Trees.WriteRun(ctx, job, input)
 	if source.err != nil {
@@ -92,7 +92,7 @@ func (m *Manager) writeRun(
 
 // runSource joins a memtable with the data of its log entries.
 type runSource struct {
-	table   *memtable
+	table   *session.Memtable
 	entries [][]byte
 	// arena holds the entries that were read from the disk.
 	arena     mempool.Arena
@@ -101,20 +101,20 @@ type runSource struct {
 	pacer     *pacing.Pacer
 	err       error
 	// live and commits are reused by getChange.
-	live    []liveCommit
+	live    []session.LiveCommit
 	commits []format.Commit
 }
 
 // readEntries also replaces a spilled memtable by a complete one. The caller releases s.arena.
 func (s *runSource) readEntries(group *logstore.Group) (err error) {
 	log := group.NewReader(&s.arena)
-	if s.table.isSpilled {
-		s.table, s.entries, err = loadMemtable(log, s.table.startIndex, s.table.sealIndex, s.pacer)
+	if s.table.IsSpilled {
+		s.table, s.entries, err = loadMemtable(log, s.table.StartIndex, s.table.SealIndex, s.pacer)
 		return err
 	}
-	s.entries = make([][]byte, 0, s.table.sealIndex-s.table.startIndex)
-	for low := s.table.startIndex + 1; low < s.table.sealIndex; low += entryBatchLength {
-		batch, err := log.ReadEntries(low, min(low+entryBatchLength, s.table.sealIndex))
+	s.entries = make([][]byte, 0, s.table.SealIndex-s.table.StartIndex)
+	for low := s.table.StartIndex + 1; low < s.table.SealIndex; low += entryBatchLength {
+		batch, err := log.ReadEntries(low, min(low+entryBatchLength, s.table.SealIndex))
 		if err != nil {
 			return err
 		}
@@ -127,8 +127,8 @@ func (s *runSource) readEntries(group *logstore.Group) (err error) {
 // findPreviousVersion returns the version before the memtable's first one. The manifest's last version can be
 // lower than that, because several memtables are uploaded at once. Without a version, the result is above all.
 func (s *runSource) findPreviousVersion() uint64 {
-	for index := range s.table.records.count {
-		if version := s.table.records.getElement(index).Head.Version; version != 0 {
+	for index := range s.table.GetRecordCount() {
+		if version := s.table.GetRecord(index).Head.Version; version != 0 {
 			return version - 1
 		}
 	}
@@ -136,9 +136,9 @@ func (s *runSource) findPreviousVersion() uint64 {
 }
 
 func (s *runSource) collectDedupRecords() []format.DedupRecord {
-	records := slices.Grow(s.scratch.dedupRecords[:0], int(s.table.records.count))
-	for index := range s.table.records.count {
-		if r := s.table.records.getElement(index); r.Flags&logentry.HasCommitID != 0 {
+	records := slices.Grow(s.scratch.dedupRecords[:0], s.table.GetRecordCount())
+	for index := range s.table.GetRecordCount() {
+		if r := s.table.GetRecord(index); r.Flags&session.HasCommitID != 0 {
 			records = append(records, r.GetDedupRecord())
 		}
 		s.pacer.CountBytes(recordCost)
@@ -149,10 +149,9 @@ func (s *runSource) collectDedupRecords() []format.DedupRecord {
 
 // sortSessions returns the sessions in the hash range, sorted by ID.
 func (s *runSource) sortSessions() []sortedSession {
-	ids := &s.table.sessionIDs
-	prefixLength := ids.getCommonPrefixLength()
-	sessions := slices.Grow(s.scratch.sessions[:0], ids.getCount())
-	for index, sessionID := range ids.iterateStrings() {
+	prefixLength := s.table.GetCommonPrefixLength()
+	sessions := slices.Grow(s.scratch.sessions[:0], s.table.GetSessionCount())
+	for index, sessionID := range s.table.IterateSessions() {
 		if s.hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
 			var sortKey [8]byte
 			copy(sortKey[:], sessionID[prefixLength:])
@@ -165,7 +164,7 @@ func (s *runSource) sortSessions() []sortedSession {
 		if a.sortKey != b.sortKey {
 			return cmp.Compare(a.sortKey, b.sortKey)
 		}
-		return strings.Compare(ids.getString(a.index), ids.getString(b.index))
+		return strings.Compare(s.table.GetSessionID(a.index), s.table.GetSessionID(b.index))
 	})
 	s.scratch.sessions = sessions
 	return sessions
@@ -183,19 +182,19 @@ func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
 
 // getChange returns the change of one session of the memtable. Its commits are valid until the next call.
 func (s *runSource) getChange(sessionIndex int) tree.SessionChange {
-	records := chain{s.table.records, s.table.lastRecords[sessionIndex]}
-	head := s.table.getHead(records.last)
-	s.live, _ = records.appendLiveCommits(s.live[:0], head.FirstIndex, head.NextIndex)
+	records := s.table.GetSessionChain(sessionIndex)
+	head := s.table.GetSessionHead(sessionIndex)
+	s.live, _ = records.AppendLiveCommits(s.live[:0], head.FirstIndex, head.NextIndex)
 	s.commits = s.commits[:0]
 	for _, commit := range slices.Backward(s.live) {
 		s.commits = append(s.commits, s.getCommit(commit, head.FirstIndex))
 	}
-	return tree.SessionChange{ID: s.table.sessionIDs.getString(sessionIndex), Head: head, Commits: s.commits}
+	return tree.SessionChange{ID: s.table.GetSessionID(sessionIndex), Head: head, Commits: s.commits}
 }
 
 // getCommit returns commit without its replaced messages and those before trimIndex.
-func (s *runSource) getCommit(commit liveCommit, trimIndex uint64) format.Commit {
-	stored := commit.withPayload(s.getPayload(commit.indexedRecord))
+func (s *runSource) getCommit(commit session.LiveCommit, trimIndex uint64) format.Commit {
+	stored := commit.WithPayload(s.getPayload(commit.IndexedRecord))
 	if s.err == nil && (stored.MessageCount != commit.MessageCount || stored.FirstIndex < trimIndex) {
 		stored, s.err = format.CutCommit(stored, trimIndex)
 	}

@@ -56,15 +56,15 @@ func (m *Manager) advanceSpiller() {
 func (m *Manager) startDueSpill() {
 	var oldest *partition
 	for _, p := range m.partitions {
-		if len(p.memtables) > 1 && (oldest == nil || p.memtables[0].sealedAt < oldest.memtables[0].sealedAt) {
+		if len(p.memtables) > 1 && (oldest == nil || p.memtables[0].SealedAt < oldest.memtables[0].SealedAt) {
 			oldest = p
 		}
 	}
-	if oldest == nil || oldest.memtables[0].size > m.writableBytes {
+	if oldest == nil || oldest.memtables[0].Size > m.writableBytes {
 		return
 	}
 	isUrgent := m.getResidentFill() > urgentSpillFill
-	if isUrgent || m.host.Now()-oldest.memtables[0].sealedAt >= m.options.SpillDelay {
+	if isUrgent || m.host.Now()-oldest.memtables[0].SealedAt >= m.options.SpillDelay {
 		oldest.startSpill(isUrgent)
 	}
 }
@@ -78,23 +78,23 @@ func (p *partition) startSpill(isUrgent bool) {
 	}
 	ctx := pacing.WithSchedule(p.backlog.ctx, schedule)
 	summary := &backlogpb.BacklogMemtable{
-		StartIndex: sealed.startIndex, SealIndex: sealed.sealIndex, Size: sealed.size, LastVersion: sealed.lastVersion,
-		FirstCommitTime: sealed.firstCommitTime, OldestRemovalTime: sealed.oldestRemovalTime,
-		ManifestEntries: p.getEntriesAfterCheckpoint(sealed.manifestEntries),
+		StartIndex: sealed.StartIndex, SealIndex: sealed.SealIndex, Size: sealed.Size, LastVersion: sealed.LastVersion,
+		FirstCommitTime: sealed.FirstCommitTime, OldestRemovalTime: sealed.OldestRemovalTime,
+		ManifestEntries: p.listManifestEntries(sealed.SealIndex),
 	}
 	source := &backlogpb.BacklogSource{Incarnation: p.group.Log().GetIncarnation(), BootId: m.options.Log.BootID()}
 	write := func() (*backlog.Table, error) {
-		summary.LargeSessions = sealed.findLargeSessions()
+		summary.LargeSessions = findLargeSessions(sealed)
 		return m.writeTable(ctx, sealed, summary, source)
 	}
 	install := func(table *backlog.Table) bool {
 		if p.memtables[0] != sealed {
 			return false
 		}
-		p.backlog.addMemtable(spilledMemtable{summary, sealed.firstWriteAt, sealed.sealedAt})
+		p.backlog.addMemtable(spilledMemtable{summary, sealed.FirstWriteAt, sealed.SealedAt})
 		p.backlog.index = append(slices.Clip(p.backlog.index), table)
 		p.memtables = slices.Delete(p.memtables, 0, 1)
-		m.spilledBytes += sealed.size
+		m.spilledBytes += sealed.Size
 		return true
 	}
 	m.spiller.spill.isRunning = true

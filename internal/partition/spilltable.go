@@ -6,10 +6,10 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -18,10 +18,10 @@ import (
 // share of the buffer, and so underestimates it by at most that fraction.
 const largeSessionDivisor = 16
 
-func (m *memtable) findLargeSessions() (sessions []*backlogpb.BacklogSession) {
-	for _, sessionID := range m.sessionIDs.iterateStrings() {
-		size := m.sessions.find(getSessionKey(sessionID)).getPayloadBytes()
-		if size*largeSessionDivisor >= m.size {
+func findLargeSessions(table *session.Memtable) (sessions []*backlogpb.BacklogSession) {
+	for _, sessionID := range table.IterateSessions() {
+		size := table.GetPayloadBytes(session.NewKey(sessionID))
+		if size*largeSessionDivisor >= table.Size {
 			hash := keyspace.HashSessionID(sessionID)
 			sessions = append(sessions, &backlogpb.BacklogSession{Hash: uint64(hash), PayloadBytes: size})
 		}
@@ -29,28 +29,28 @@ func (m *memtable) findLargeSessions() (sessions []*backlogpb.BacklogSession) {
 	return sessions
 }
 
-func (c liveCommit) toBacklogCommit() backlog.Commit {
+func toBacklogCommit(c session.LiveCommit) backlog.Commit {
 	return backlog.Commit{
-		Version: c.Head.Version, FirstIndex: c.firstIndex, NextIndex: c.nextIndex, CommitTime: c.Head.UpdateTime,
-		EntryIndex: c.entryIndex, PayloadOffset: c.payloadOffset, PayloadSize: c.payloadSize,
-		IsFragmented: c.Flags&logentry.IsFragmented != 0,
+		Version: c.Head.Version, FirstIndex: c.FirstIndex, NextIndex: c.NextIndex, CommitTime: c.Head.UpdateTime,
+		EntryIndex: c.EntryIndex, PayloadOffset: c.PayloadOffset, PayloadSize: c.PayloadSize,
+		IsFragmented: c.Flags&session.IsFragmented != 0,
 	}
 }
 
 // newLiveCommit returns a commit whose record has only the fields that a read needs.
-func newLiveCommit(c backlog.Commit) liveCommit {
-	r := &indexedRecord{entryIndex: c.EntryIndex, payloadOffset: c.PayloadOffset, payloadSize: c.PayloadSize}
-	r.Head = logentry.Head{Version: c.Version, UpdateTime: c.CommitTime}
+func newLiveCommit(c backlog.Commit) session.LiveCommit {
+	r := &session.IndexedRecord{EntryIndex: c.EntryIndex, PayloadOffset: c.PayloadOffset, PayloadSize: c.PayloadSize}
+	r.Head = session.Head{Version: c.Version, UpdateTime: c.CommitTime}
 	r.MessageCount = uint32(c.NextIndex - c.FirstIndex)
 	if c.IsFragmented {
-		r.Flags = logentry.IsFragmented
+		r.Flags = session.IsFragmented
 	}
-	return liveCommit{r, c.FirstIndex, c.NextIndex}
+	return session.LiveCommit{IndexedRecord: r, FirstIndex: c.FirstIndex, NextIndex: c.NextIndex}
 }
 
 // writeTable stores the index of a sealed memtable.
 func (m *Manager) writeTable(
-	ctx context.Context, sealed *memtable, summary *backlogpb.BacklogMemtable, source *backlogpb.BacklogSource,
+	ctx context.Context, sealed *session.Memtable, summary *backlogpb.BacklogMemtable, source *backlogpb.BacklogSource,
 ) (*backlog.Table, error) {
 	scratch := flushScratches.Acquire()
 	defer flushScratches.Release(scratch)
@@ -59,31 +59,26 @@ func (m *Manager) writeTable(
 	tree.SortDedupRecords(dedupRecords, 0, content.pacer)
 	writer := m.options.Backlog.NewWriter(ctx, &backlogpb.BacklogFooter{
 		Source: source, Memtables: []*backlogpb.BacklogMemtable{summary},
-		MaxCommitIdTime: sealed.commitIDTimes.Max, HasOpaqueCommitIds: sealed.hasOpaqueCommitIDs,
+		MaxCommitIdTime: sealed.CommitIDTimes.Max, HasOpaqueCommitIds: sealed.HasOpaqueCommitIDs,
 	}, int64(len(sessions)), int64(len(dedupRecords)))
 	defer writer.Close()
-	var live []liveCommit
+	var live []session.LiveCommit
 	for _, session := range sessions {
-		records := chain{sealed.records, sealed.lastRecords[session.index]}
-		last := records.getLast()
-		live, _ = records.appendLiveCommits(live[:0], last.Head.FirstIndex, last.Head.NextIndex)
+		records := sealed.GetSessionChain(session.index)
+		last := records.GetLast()
+		live, _ = records.AppendLiveCommits(live[:0], last.Head.FirstIndex, last.Head.NextIndex)
 		for _, commit := range slices.Backward(live) {
-			writer.AddCommit(commit.toBacklogCommit())
+			writer.AddCommit(toBacklogCommit(commit))
 		}
-		writer.AddSession(sealed.sessionIDs.getString(session.index), backlog.Session{
-			Head: sealed.getHead(records.last), EntryIndex: last.entryIndex,
-			HasRemoval: sealed.hasRemoval[session.index],
+		writer.AddSession(sealed.GetSessionID(session.index), backlog.Session{
+			Head: sealed.GetSessionHead(session.index), EntryIndex: last.EntryIndex,
+			HasRemoval: sealed.HasRemoval(session.index),
 		})
 	}
 	for _, record := range dedupRecords {
 		writer.AddDedupRecord(record)
 	}
-	var missingHashes []keyspace.SessionHash
-	for _, unchained := range sealed.unchainedDeletes {
-		missingHashes = append(missingHashes, unchained.sessionHash)
-	}
-	slices.Sort(missingHashes)
-	for _, hash := range slices.Compact(missingHashes) {
+	for _, hash := range sealed.ListMissingSessions() {
 		writer.AddMissingSession(hash)
 	}
 	return writer.FinishTable()

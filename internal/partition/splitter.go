@@ -6,6 +6,7 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -50,7 +51,7 @@ func (s *splitter) proposeSplit(hasPendingSeal bool) {
 	p := s.partition
 	active := p.getActiveMemtable()
 	if s.requestedAt == 0 || p.getMemtableCount() > 1 || len(p.unpublished) > 0 ||
-		hasPendingSeal || active.size > 0 && active.firstWriteAt < s.requestedAt {
+		hasPendingSeal || active.Size > 0 && active.FirstWriteAt < s.requestedAt {
 		return
 	}
 	membership := p.group.Membership()
@@ -75,10 +76,10 @@ func (s *splitter) proposeSplit(hasPendingSeal bool) {
 
 // shouldFlushAgain is false if the last flush has postponed the early seal of active: the next one would take as long,
 // and its backlog could start the throttling.
-func (s *splitter) shouldFlushAgain(active *memtable) bool {
+func (s *splitter) shouldFlushAgain(active *session.Memtable) bool {
 	p := s.partition
-	return active.size > maxSplitCopySize && s.retryCount < maxSplitRetryCount &&
-		!p.flusher.uploader.needsEarlySeal(p.manager.host.Now()-active.firstWriteAt, 0)
+	return active.Size > maxSplitCopySize && s.retryCount < maxSplitRetryCount &&
+		!p.flusher.uploader.needsEarlySeal(p.manager.host.Now()-active.FirstWriteAt, 0)
 }
 
 // shouldDelaySplit reports whether a split, which restarts all maintenance, could make an erasure miss

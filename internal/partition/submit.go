@@ -7,6 +7,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -39,7 +40,7 @@ func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedA
 		return
 	}
 	p.queue = append(p.queue, queuedWrite{
-		Write: write, key: getSessionKey(write.SessionID), sink: sink, arrivedAt: arrivedAt,
+		Request: session.Request{Write: write, Key: session.NewKey(write.SessionID)}, sink: sink, arrivedAt: arrivedAt,
 	})
 	p.group.Wake()
 }
@@ -50,7 +51,7 @@ func (m *Manager) startRead(request *pb.ReadRequest, continueRead func(backend.R
 		(*replication.Group).Barrier, func(p *partition, err error) {
 			var view sessionView
 			if err == nil {
-				head, indexError := p.getHead(request.SessionId, getSessionKey(request.SessionId), nil)
+				head, indexError := p.getHead(request.SessionId, session.NewKey(request.SessionId), nil)
 				if indexError == nil {
 					view, err = p.getSessionView(request, head, false)
 				}

@@ -33,8 +33,8 @@ func (p *partition) findOldestUnpublished() (oldest writeTimes, exists bool) {
 		return writeTimes{spilled[0].firstWriteAt, spilled[0].FirstCommitTime}, true
 	}
 	for _, table := range p.memtables {
-		if table.size > 0 && !p.isPublished(table) {
-			return writeTimes{table.firstWriteAt, table.firstCommitTime}, true
+		if table.Size > 0 && !p.isPublished(table) {
+			return writeTimes{table.FirstWriteAt, table.FirstCommitTime}, true
 		}
 	}
 	return writeTimes{}, false

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -56,8 +57,8 @@ func (u *uploader) startUploads() {
 		if table == nil || !u.checkManifestSize() {
 			return
 		}
-		started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
-		started.previousIndex, startedIndex = startedIndex, table.sealIndex
+		started := &upload{sealIndex: table.SealIndex, schedule: p.manager.newFlushSchedule(table)}
+		started.previousIndex, startedIndex = startedIndex, table.SealIndex
 		started.inflowRate = p.manager.estimateInflowRate(table)
 		started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
 		var previousStored *sched.Future[struct{}]
@@ -81,10 +82,10 @@ func (u *uploader) checkManifestSize() bool {
 
 // runUpload retries until it succeeds or the flusher stops. It runs as its own task.
 func (u *uploader) runUpload(
-	target *upload, previousStored *sched.Future[struct{}], table *memtable, manifest *formatpb.Manifest,
+	target *upload, previousStored *sched.Future[struct{}], table *session.Memtable, manifest *formatpb.Manifest,
 ) {
 	m := u.partition.manager
-	if !table.isSpilled {
+	if !table.IsSpilled {
 		isLoadDivisible := !hasDominantSession(table, pacing.NewPacer(pacing.WithSchedule(u.ctx, target.schedule)))
 		u.post(func() { u.isLoadDivisible = isLoadDivisible })
 	}
@@ -94,12 +95,12 @@ func (u *uploader) runUpload(
 			return
 		}
 		schedule := target.schedule
-		if isRetry || table.isSpilled || m.options.Runtime.Elapsed() > table.sealedAt+maxPacedFlushTime {
-			schedule = u.waitForLateFlush(target, table.size)
+		if isRetry || table.IsSpilled || m.options.Runtime.Elapsed() > table.SealedAt+maxPacedFlushTime {
+			schedule = u.waitForLateFlush(target, table.Size)
 		} else {
-			m.options.Scheduler.ChargeWork(pacing.Flush, table.size)
+			m.options.Scheduler.ChargeWork(pacing.Flush, table.Size)
 		}
-		err = u.measureUpload(table.size, func(ctx context.Context) error {
+		err = u.measureUpload(table.Size, func(ctx context.Context) error {
 			return u.attemptUpload(pacing.WithSchedule(ctx, schedule), target, table, manifest)
 		})
 		m.uploadSlots.Release(weight)
@@ -118,7 +119,7 @@ func (u *uploader) runUpload(
 }
 
 func (u *uploader) attemptUpload(
-	ctx context.Context, target *upload, table *memtable, manifest *formatpb.Manifest,
+	ctx context.Context, target *upload, table *session.Memtable, manifest *formatpb.Manifest,
 ) error {
 	p := u.partition
 	job := u.keys.BeginJob()
@@ -166,13 +167,13 @@ func (u *uploader) handleAppliedEdit(index uint64, rejection error) {
 }
 
 // hasDominantSession reports whether one session has more than half of the load of a sealed memtable.
-func hasDominantSession(table *memtable, pacer *pacing.Pacer) bool {
+func hasDominantSession(table *session.Memtable, pacer *pacing.Pacer) bool {
 	const bytesPerCommit = 2048 // as in the controller's load
 	var totalLoad, highestLoad int64
-	for _, last := range table.lastRecords {
+	for sessionIndex := range table.GetSessionCount() {
 		var load int64
-		for index := last; index != noRecord; index = table.records.getElement(index).previous {
-			load += bytesPerCommit + int64(table.records.getElement(index).payloadSize)
+		for r := range table.GetSessionChain(sessionIndex).IterateRecords() {
+			load += bytesPerCommit + int64(r.PayloadSize)
 			pacer.CountBytes(recordCost)
 		}
 		totalLoad, highestLoad = totalLoad+load, max(highestLoad, load)

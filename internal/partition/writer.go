@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -25,12 +26,9 @@ const (
 
 // queuedWrite is a write that has not been evaluated.
 type queuedWrite struct {
-	*backend.Write
-	key       sessionKey
+	session.Request
 	sink      backend.Sink
 	arrivedAt time.Duration
-	// isFragmented marks an admitted write whose Payload is a fragmentList.
-	isFragmented bool
 	// pages is nil unless an earlier evaluation has missed the page cache.
 	pages tree.Pages
 }
@@ -53,7 +51,8 @@ type proposal struct {
 type writer struct {
 	partition *partition
 
-	evaluator evaluator
+	committed committedState
+	evaluator *session.Evaluator
 	// lastHash shrinks when a split is proposed.
 	lastHash uint64
 
@@ -64,10 +63,8 @@ type writer struct {
 }
 
 func newWriter(p *partition) *writer {
-	w := &writer{
-		partition: p, lastHash: p.manifest.LastHash,
-		evaluator: evaluator{state: p, overlay: newOverlay(max(p.lastVersion, p.manifest.HistoryVersion))},
-	}
+	w := &writer{partition: p, lastHash: p.manifest.LastHash, committed: committedState{partition: p}}
+	w.evaluator = session.NewEvaluator(&w.committed, max(p.lastVersion, p.manifest.HistoryVersion))
 	w.pageLoads = pageLoads{handler: w, wakeGroup: p.group.Wake}
 	return w
 }
@@ -124,12 +121,12 @@ func (w *writer) isStalled() bool {
 func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	p, m := w.partition, w.partition.manager
 	now := p.group.GetCommitTime().UnixMicro()
-	header := logentry.WritesHeader{BaseTime: p.group.LimitCommitTime(now)}
-	buffer := logentry.AppendWritesHeader(m.entryBuffer[:0], header)
+	baseTime := p.group.LimitCommitTime(now)
+	buffer := logentry.AppendWritesHeader(m.entryBuffer[:0], baseTime)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumFill := p.group.GetQuorumFill()
 	for offset, write := range queue {
-		if offset%prefetchCount == 0 {
+		if offset%session.PrefetchCount == 0 {
 			p.prefetchWrites(queue[offset:])
 		}
 		if w.deferWrite(write) {
@@ -140,13 +137,13 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 			break
 		}
 		consumedCount++
-		var r logentry.Record
-		if !w.acceptWrite(write, now, header.BaseTime, quorumFill, &r) {
+		var r session.Record
+		if !w.acceptWrite(write, now, baseTime, quorumFill, &r) {
 			continue
 		}
-		buffer = logentry.AppendRecord(buffer, header.BaseTime, &r, write.SessionID, write.Payload)
+		buffer = logentry.AppendRecord(buffer, baseTime, &r, write.SessionID, write.Payload)
 		accepted = append(accepted, acceptedWrite{write, r.GetDedupRecord()})
-		w.evaluator.overlay.addWrite(&accepted[len(accepted)-1], &r)
+		w.evaluator.AddProposedWrite(write.Request, &r)
 	}
 	m.entryBuffer = buffer
 	if len(accepted) > 0 {
@@ -158,26 +155,27 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 }
 
 // acceptWrite fills r and returns true. Otherwise it answers write without a change, or starts to load its pages.
-func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumFill float64, r *logentry.Record) bool {
+func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumFill float64, r *session.Record) bool {
 	if uint64(write.SessionHash) > w.lastHash {
 		w.refuse(write, w.partition.manager.newNotLeaderError(uint64(write.SessionHash)))
 		return false
 	}
-	if isFutureCommitID(write.CommitIDTime, now) && !w.partition.group.IsCommitTimeConfirmed() {
+	if session.IsFutureCommitID(write.CommitIDTime, now) && !w.partition.group.IsCommitTimeConfirmed() {
 		w.refuse(write, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"partition %016x has no second clock in contact to check the time of commit_id", w.partition.group.ID()))
 		return false
 	}
-	result := w.evaluator.evaluateWrite(write, now, commitTime, quorumFill, r)
+	w.committed.pages, w.committed.quorumFill = write.pages, quorumFill
+	result := w.evaluator.EvaluateWrite(write.Request, now, commitTime, r)
 	switch {
-	case result.refusal != nil:
-		w.refuse(write, result.refusal)
-	case result.response != nil:
-		w.respondAfterBarrier(write, result.response)
-	case result.indexError != nil:
-		w.handleIndexError(write, result.indexError)
+	case result.Refusal != nil:
+		w.refuse(write, result.Refusal)
+	case result.Response != nil:
+		w.respondAfterBarrier(write, result.Response)
+	case result.IndexError != nil:
+		w.handleIndexError(write, result.IndexError)
 	}
-	return result.isAccepted()
+	return result.IsAccepted()
 }
 
 // refuse answers with an error that says nothing about session state.
@@ -215,11 +213,11 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	}
 	w.proposals = slices.Delete(w.proposals, 0, 1)
 	w.proposedBytes -= completed.size
-	responses := make([]responseStorage, len(completed.writes))
+	responses := make([]session.ResponseStorage, len(completed.writes))
 	for offset, write := range completed.writes {
-		w.evaluator.overlay.removeWrite(&write)
+		w.evaluator.RemoveAppliedWrite(write.Request, write.outcome.Version)
 		bufferedSize -= getAdmissionSize(write.Write)
-		m.respond(write.sink, responses[offset].fill(write.RequestID, write.IsDelete, write.outcome))
+		m.respond(write.sink, responses[offset].FillResponse(write.RequestID, write.IsDelete, write.outcome))
 	}
 	m.admission.ChargeOverhead(bufferedSize)
 	w.partition.flusher.uploader.limiter.ChargeBytes(bufferedSize)
@@ -240,5 +238,22 @@ func (w *writer) abandonProposals() {
 		for _, write := range abandoned.writes {
 			w.refuse(write.queuedWrite, err)
 		}
+	}
+}
+
+// prefetchWrites loads what the evaluation of the first prefetchCount writes reads.
+func (p *partition) prefetchWrites(writes []queuedWrite) {
+	if len(writes) == 1 {
+		return
+	}
+	keys := make([]session.Key, min(len(writes), session.PrefetchCount), session.PrefetchCount)
+	for index := range keys {
+		keys[index] = writes[index].Key
+	}
+	for _, table := range p.memtables {
+		table.PrefetchSessions(keys, true)
+	}
+	if p.lastReleased != nil {
+		p.lastReleased.PrefetchSessions(keys, true)
 	}
 }

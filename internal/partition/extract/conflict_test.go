@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/compactiontest"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -14,8 +14,8 @@ import (
 )
 
 func TestAppendConflictsWithLaterRemovalInBucket(t *testing.T) {
-	var record logentry.Record
-	record.Head, record.MessageCount = logentry.Head{Version: 7, RewriteVersion: 2, NextIndex: 4}, 1
+	var record session.Record
+	record.Head, record.MessageCount = session.Head{Version: 7, RewriteVersion: 2, NextIndex: 4}, 1
 	session := &Session{KeptEndIndex: record.Head.NextIndex}
 	session.addRecord(1, &record)
 	for name, test := range map[string]struct {
@@ -42,8 +42,8 @@ func readStoredHead(c *treetest.Cluster) bucket.StoredHead {
 
 // describeCreationConflict compares the bucket with a log that has created the session "a".
 func describeCreationConflict(c *treetest.Cluster, version uint64, commitTime int64) string {
-	var record logentry.Record
-	record.Head = logentry.Head{Version: version, RewriteVersion: version, NextIndex: 1, UpdateTime: commitTime}
+	var record session.Record
+	record.Head = session.Head{Version: version, RewriteVersion: version, NextIndex: 1, UpdateTime: commitTime}
 	record.MessageCount = 1
 	session, stored := &Session{KeptEndIndex: 1}, readStoredHead(c)
 	session.addRecord(1, &record)
@@ -96,35 +96,35 @@ func TestDroppedCreationDoesNotConflictWithSecondCreation(t *testing.T) {
 }
 
 func TestReplacementConflictsWithErasure(t *testing.T) {
-	newRecord := func(flags logentry.Flags, head logentry.Head) (record logentry.Record) {
+	newRecord := func(flags session.Flags, head session.Head) (record session.Record) {
 		record.Flags, record.Head = flags, head
 		if !head.IsDeleted {
 			record.MessageCount = 2
 		}
 		return record
 	}
-	const removal = logentry.HasRemoval
-	rewritten := logentry.Head{Version: 7, RewriteVersion: 7, NextIndex: 2}
+	const removal = session.HasRemoval
+	rewritten := session.Head{Version: 7, RewriteVersion: 7, NextIndex: 2}
 	creation, replacement := newRecord(0, rewritten), newRecord(removal, rewritten)
-	trim := newRecord(removal, logentry.Head{Version: 7, RewriteVersion: 2, FirstIndex: 3, NextIndex: 5})
-	firstAppend := newRecord(0, logentry.Head{Version: 7, RewriteVersion: 2, NextIndex: 2})
-	trimmedCreation := newRecord(removal, logentry.Head{Version: 7, RewriteVersion: 7, FirstIndex: 1, NextIndex: 2})
-	laterReplacement := newRecord(removal, logentry.Head{Version: 8, RewriteVersion: 8, NextIndex: 2})
-	deletion := newRecord(removal|logentry.IsDelete, logentry.Head{Version: 6, RewriteVersion: 6, IsDeleted: true})
+	trim := newRecord(removal, session.Head{Version: 7, RewriteVersion: 2, FirstIndex: 3, NextIndex: 5})
+	firstAppend := newRecord(0, session.Head{Version: 7, RewriteVersion: 2, NextIndex: 2})
+	trimmedCreation := newRecord(removal, session.Head{Version: 7, RewriteVersion: 7, FirstIndex: 1, NextIndex: 2})
+	laterReplacement := newRecord(removal, session.Head{Version: 8, RewriteVersion: 8, NextIndex: 2})
+	deletion := newRecord(removal|session.IsDelete, session.Head{Version: 6, RewriteVersion: 6, IsDeleted: true})
 	for name, test := range map[string]struct {
-		records        []logentry.Record
+		records        []session.Record
 		historyVersion uint64
 		isConflict     bool
 	}{
-		"replacement":                 {[]logentry.Record{replacement}, 100, true},
-		"trim of all older messages":  {[]logentry.Record{trim}, 100, true},
-		"append to an empty session":  {[]logentry.Record{firstAppend}, 100, true},
-		"dropped delete and creation": {[]logentry.Record{deletion, creation}, 100, true},
-		"possibly flushed delete":     {[]logentry.Record{deletion, creation}, 0, false},
-		"delete":                      {[]logentry.Record{deletion}, 100, false},
-		"creation":                    {[]logentry.Record{creation}, 100, false},
-		"creation with a trim":        {[]logentry.Record{trimmedCreation}, 100, false},
-		"creation and replacement":    {[]logentry.Record{creation, laterReplacement}, 100, false},
+		"replacement":                 {[]session.Record{replacement}, 100, true},
+		"trim of all older messages":  {[]session.Record{trim}, 100, true},
+		"append to an empty session":  {[]session.Record{firstAppend}, 100, true},
+		"dropped delete and creation": {[]session.Record{deletion, creation}, 100, true},
+		"possibly flushed delete":     {[]session.Record{deletion, creation}, 0, false},
+		"delete":                      {[]session.Record{deletion}, 100, false},
+		"creation":                    {[]session.Record{creation}, 100, false},
+		"creation with a trim":        {[]session.Record{trimmedCreation}, 100, false},
+		"creation and replacement":    {[]session.Record{creation, laterReplacement}, 100, false},
 	} {
 		session := &Session{KeptEndIndex: test.records[0].Head.NextIndex}
 		for _, record := range test.records {
@@ -156,13 +156,13 @@ func TestSnapshotReplacementConflictsWithErasure(t *testing.T) {
 func TestSessionThatTheBucketLacksOrHasRecreatedNeedsASelection(t *testing.T) {
 	manifest := &format.Manifest{LastVersion: 5}
 	format.StartHistory(manifest, 100)
-	creation := logentry.Head{Version: 7, RewriteVersion: 7, NextIndex: 2}
-	trimmed := logentry.Head{Version: 7, RewriteVersion: 7, FirstIndex: 1, NextIndex: 2}
-	appended := logentry.Head{Version: 7, RewriteVersion: 2, NextIndex: 3}
+	creation := session.Head{Version: 7, RewriteVersion: 7, NextIndex: 2}
+	trimmed := session.Head{Version: 7, RewriteVersion: 7, FirstIndex: 1, NextIndex: 2}
+	appended := session.Head{Version: 7, RewriteVersion: 2, NextIndex: 3}
 	recreated := format.Head{Version: 102, RewriteVersion: 102, NextIndex: 1}
 	selections := []Selection{{SessionIDs: []string{"b"}}, {IncludesNewSessions: true}, {SessionIDs: []string{"a"}}}
 	for name, test := range map[string]struct {
-		head   logentry.Head
+		head   session.Head
 		stored format.Head
 		// skipCount is the number of selections, from the first, that skip the session.
 		skipCount int
@@ -176,10 +176,10 @@ func TestSessionThatTheBucketLacksOrHasRecreatedNeedsASelection(t *testing.T) {
 		"append to an erased session":  {appended, format.Head{}, 2},
 		"removal beside a later write": {trimmed, recreated, 3},
 	} {
-		var record logentry.Record
+		var record session.Record
 		record.Head, record.MessageCount = test.head, 2
 		if test.head.FirstIndex > 0 {
-			record.Flags = logentry.HasRemoval
+			record.Flags = session.HasRemoval
 		}
 		session := &Session{ID: "a", KeptEndIndex: test.head.NextIndex}
 		session.addRecord(1, &record)

@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -222,7 +223,7 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 		return err
 	}
 	reader := logentry.NewRecordReader(entry.GetData())
-	var next logentry.Record
+	var next session.Record
 	for reader.ReadRecord(&next) {
 		if next.Head.Version == 0 || !r.ContainsSession(keyspace.HashSessionIDBytes(next.SessionID)) {
 			continue
@@ -239,31 +240,31 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 
 // requiresPreviousHead reports whether r cannot be a session's creation, whose only possible removal is a trim
 // of its own messages.
-func requiresPreviousHead(r *logentry.Record) bool {
+func requiresPreviousHead(r *session.Record) bool {
 	return r.Head.RewriteVersion < r.Head.Version || r.Head.NextIndex > uint64(r.MessageCount) ||
-		r.Flags&logentry.RemovesMetadata != 0 || r.Flags&logentry.HasRemoval != 0 && r.Head.FirstIndex == 0
+		r.Flags&session.RemovesMetadata != 0 || r.Flags&session.HasRemoval != 0 && r.Head.FirstIndex == 0
 }
 
 // addRecord treats a delete, whose head has no messages, as a truncation from index 0.
-func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
+func (s *Session) addRecord(entryIndex uint64, r *session.Record) {
 	firstIndex := r.Head.NextIndex - uint64(r.MessageCount)
 	if len(s.writes) == 0 {
 		s.hasPreviousHead = requiresPreviousHead(r)
 	}
 	s.writes = append(s.writes, headID{r.Head.Version, r.Head.UpdateTime})
-	if r.Flags&logentry.IsDelete != 0 {
+	if r.Flags&session.IsDelete != 0 {
 		s.firstLiveWrite, s.firstDeleteVersion = headID{}, cmp.Or(s.firstDeleteVersion, r.Head.Version)
 	} else if s.firstLiveWrite.version == 0 {
 		s.firstLiveWrite = s.writes[len(s.writes)-1]
 	}
 	metadata := s.Head.Metadata
-	if r.Flags&(logentry.HasMetadata|logentry.IsDelete) != 0 {
+	if r.Flags&(session.HasMetadata|session.IsDelete) != 0 {
 		metadata = r.Metadata
 	}
 	s.Head, s.KeptEndIndex = r.Head.WithMetadata(metadata), min(s.KeptEndIndex, firstIndex)
 	s.snapshotEndIndex = min(s.snapshotEndIndex, firstIndex)
-	s.HasMetadataRemoval = s.HasMetadataRemoval || r.Flags&logentry.RemovesMetadata != 0
-	s.HasRemoval = s.HasRemoval || r.Flags&logentry.HasRemoval != 0
+	s.HasMetadataRemoval = s.HasMetadataRemoval || r.Flags&session.RemovesMetadata != 0
+	s.HasRemoval = s.HasRemoval || r.Flags&session.HasRemoval != 0
 	for len(s.commits) > 0 && s.commits[len(s.commits)-1].NextIndex > firstIndex {
 		if last := &s.commits[len(s.commits)-1]; last.FirstIndex < firstIndex {
 			last.NextIndex = firstIndex
@@ -277,7 +278,7 @@ func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
 	s.commits = append(s.commits, backlog.Commit{
 		Version: r.Head.Version, FirstIndex: firstIndex, NextIndex: r.Head.NextIndex, CommitTime: r.Head.UpdateTime,
 		EntryIndex: entryIndex, PayloadOffset: uint32(r.PayloadOffset), PayloadSize: uint32(len(r.Payload)),
-		IsFragmented: r.Flags&logentry.IsFragmented != 0,
+		IsFragmented: r.Flags&session.IsFragmented != 0,
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -36,9 +37,9 @@ func requireValue[T any](value T, err error) T {
 }
 
 func encodeWrite(index uint64) []byte {
-	record := logentry.Record{}
-	record.Head, record.MessageCount = logentry.Head{Version: index, NextIndex: 1}, 1
-	return logentry.AppendRecord(logentry.AppendWritesHeader(nil, logentry.WritesHeader{}), 0, &record,
+	record := session.Record{}
+	record.Head, record.MessageCount = session.Head{Version: index, NextIndex: 1}, 1
+	return logentry.AppendRecord(logentry.AppendWritesHeader(nil, 0), 0, &record,
 		fmt.Sprint("session/", index), payload.Append(nil, [][]byte{[]byte("message")}))
 }
 

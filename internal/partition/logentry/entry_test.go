@@ -7,28 +7,31 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/qcommit/qcommit/internal/session"
 )
 
-func drawRecord(t *rapid.T, baseTime int64) Record {
-	r := Record{
+func drawRecord(t *rapid.T, baseTime int64) session.Record {
+	r := session.Record{
 		SessionID: rapid.SliceOfN(rapid.Byte(), 1, 40).Draw(t, "sessionID"),
 		Payload:   rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "payload"),
 	}
-	r.Flags = Flags(rapid.Byte().Draw(t, "flags")) &^ hasClient
+	const hasClient = 1 << 4 // Only earlier releases write this flag.
+	r.Flags = session.Flags(rapid.Byte().Draw(t, "flags")) &^ hasClient
 	r.MessageCount = rapid.Uint32().Draw(t, "messageCount")
-	r.Head = Head{
+	r.Head = session.Head{
 		Version: rapid.Uint64().Draw(t, "version"), RewriteVersion: rapid.Uint64().Draw(t, "rewriteVersion"),
 		FirstIndex: rapid.Uint64().Draw(t, "firstIndex"), NextIndex: rapid.Uint64().Draw(t, "nextIndex"),
-		UpdateTime: baseTime + rapid.Int64Range(0, 1<<40).Draw(t, "delay"), IsDeleted: r.Flags&IsDelete != 0,
+		UpdateTime: baseTime + rapid.Int64Range(0, 1<<40).Draw(t, "delay"), IsDeleted: r.Flags&session.IsDelete != 0,
 	}
-	if r.Flags&HasCommitID != 0 {
+	if r.Flags&session.HasCommitID != 0 {
 		copy(r.DedupKey[:], rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "dedupKey"))
 		r.Fingerprint = rapid.Uint64().Draw(t, "fingerprint")
 	}
-	if r.Flags&HasCommitIDTime != 0 {
+	if r.Flags&session.HasCommitIDTime != 0 {
 		r.CommitIDTime = rapid.Int64().Draw(t, "commitIDTime")
 	}
-	if r.Flags&HasMetadata != 0 {
+	if r.Flags&session.HasMetadata != 0 {
 		r.Metadata = rapid.String().Draw(t, "metadata")
 	}
 	return r
@@ -36,16 +39,16 @@ func drawRecord(t *rapid.T, baseTime int64) Record {
 
 func TestWritesEntryRoundTripAndTruncation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		header := WritesHeader{BaseTime: rapid.Int64Range(0, 1<<55).Draw(t, "baseTime")}
-		data := AppendWritesHeader(nil, header)
-		var expected []Record
+		baseTime := rapid.Int64Range(0, 1<<55).Draw(t, "baseTime")
+		data := AppendWritesHeader(nil, baseTime)
+		var expected []session.Record
 		expectedVersion := entryVersion
 		for range rapid.IntRange(1, 5).Draw(t, "recordCount") {
-			r := drawRecord(t, header.BaseTime)
-			data = AppendRecord(data, header.BaseTime, &r, string(r.SessionID), r.Payload)
-			if r.Flags&HasMetadata != 0 {
+			r := drawRecord(t, baseTime)
+			data = AppendRecord(data, baseTime, &r, string(r.SessionID), r.Payload)
+			if r.Flags&session.HasMetadata != 0 {
 				expectedVersion = MetadataVersion
-			} else if r.Flags&IsFragmented != 0 {
+			} else if r.Flags&session.IsFragmented != 0 {
 				expectedVersion = max(expectedVersion, FragmentVersion)
 			}
 			if int(data[0]) != expectedVersion {
@@ -55,15 +58,15 @@ func TestWritesEntryRoundTripAndTruncation(t *testing.T) {
 			expected = append(expected, r)
 		}
 		reader := NewRecordReader(data)
-		var actual []Record
-		for r := (Record{}); reader.ReadRecord(&r); {
+		var actual []session.Record
+		for r := (session.Record{}); reader.ReadRecord(&r); {
 			actual = append(actual, r)
 		}
-		if reader.Err != nil || reader.Header != header || !reflect.DeepEqual(actual, expected) {
+		if reader.Err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", actual, reader.Err, expected)
 		}
 		reader = NewRecordReader(data[:len(data)-1])
-		for r := (Record{}); reader.ReadRecord(&r); {
+		for r := (session.Record{}); reader.ReadRecord(&r); {
 		}
 		if reader.Err == nil {
 			t.Fatal("a truncated entry decoded without an error")
@@ -84,7 +87,7 @@ const entryWithVotersAndClients = "" +
 func TestEntryWithVotersAndClientsDecodes(t *testing.T) {
 	reader := NewRecordReader([]byte(entryWithVotersAndClients))
 	var actual []string
-	for r := (Record{}); reader.ReadRecord(&r); {
+	for r := (session.Record{}); reader.ReadRecord(&r); {
 		payload := entryWithVotersAndClients[r.PayloadOffset:][:len(r.Payload)]
 		actual = append(actual, fmt.Sprintf("%s %s %d %d", r.SessionID, payload, r.Head.Version, r.CommitIDTime))
 	}
@@ -95,8 +98,8 @@ func TestEntryWithVotersAndClientsDecodes(t *testing.T) {
 }
 
 func FuzzWritesEntry(f *testing.F) {
-	r := Record{Result: Result{Flags: HasCommitID | HasCommitIDTime}}
-	f.Add(AppendRecord(AppendWritesHeader(nil, WritesHeader{}), 0, &r, "session", []byte("payload")))
+	r := session.Record{Result: session.Result{Flags: session.HasCommitID | session.HasCommitIDTime}}
+	f.Add(AppendRecord(AppendWritesHeader(nil, 0), 0, &r, "session", []byte("payload")))
 	f.Add([]byte(entryWithVotersAndClients))
 	f.Add([]byte{entryVersion, byte(Writes), 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -104,7 +107,7 @@ func FuzzWritesEntry(f *testing.F) {
 			return
 		}
 		reader := NewRecordReader(data)
-		for r := (Record{}); reader.ReadRecord(&r); {
+		for r := (session.Record{}); reader.ReadRecord(&r); {
 			if !bytes.Equal(data[r.PayloadOffset:][:len(r.Payload)], r.Payload) {
 				t.Fatalf("payloadOffset %d does not locate the payload", r.PayloadOffset)
 			}

@@ -25,24 +25,19 @@ func (l FragmentList) Encode() []byte {
 	return data
 }
 
-// GetPayloadSize returns the size of the commit's payload, also if that is in fragments.
-func (r *Record) GetPayloadSize() uint32 {
-	if r.Flags&IsFragmented == 0 {
-		return uint32(len(r.Payload))
-	}
-	size, _ := binary.Uvarint(r.Payload)
-	return uint32(size)
-}
-
 // JoinFragments returns the payload that encodedList describes. Its fragments must lie between the
 // log indexes low and high, exclusive.
 func JoinFragments(encodedList []byte, low, high uint64, readEntry func(index uint64) ([]byte, error)) ([]byte, error) {
-	reader := RecordReader{data: encodedList}
-	size := reader.readUvarint()
+	reader := bytes.NewReader(encodedList)
+	size, err := binary.ReadUvarint(reader)
 	var fragments [][]byte
 	var index, joinedSize uint64
-	for reader.Err == nil && reader.Offset < len(encodedList) {
-		index += reader.readUvarint()
+	for err == nil && reader.Len() > 0 {
+		difference, err := binary.ReadUvarint(reader)
+		if err != nil {
+			return nil, errTruncatedEntry
+		}
+		index += difference
 		if index <= low || index >= high {
 			return nil, fmt.Errorf("fragment has log index %d, expected one between %d and %d", index, low, high)
 		}
@@ -55,7 +50,7 @@ func JoinFragments(encodedList []byte, low, high uint64, readEntry func(index ui
 		}
 		fragments, joinedSize = append(fragments, data[HeaderSize:]), joinedSize+uint64(len(data)-HeaderSize)
 	}
-	if reader.Err != nil || joinedSize != size {
+	if err != nil || joinedSize != size {
 		return nil, fmt.Errorf("the fragments before log index %d have %d bytes, expected %d", high, joinedSize, size)
 	}
 	return bulk.Concat(fragments), nil

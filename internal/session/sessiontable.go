@@ -1,24 +1,24 @@
-package partition
+package session
 
 import "hash/maphash"
 
-// sessionKey is a 128-bit hash of a session ID, with seeds that are secret and never leave the
+// Key is a 128-bit hash of a session ID, with seeds that are secret and never leave the
 // process. Comparing it instead of the ID makes a lookup one cache miss instead of four.
-type sessionKey [2]uint64
+type Key [2]uint64
 
-var sessionKeySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+var keySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func getSessionKey(sessionID string) sessionKey {
-	return sessionKey{maphash.String(sessionKeySeeds[0], sessionID), maphash.String(sessionKeySeeds[1], sessionID)}
+func NewKey(sessionID string) Key {
+	return Key{maphash.String(keySeeds[0], sessionID), maphash.String(keySeeds[1], sessionID)}
 }
 
-func getSessionKeyOfBytes(sessionID []byte) sessionKey {
-	return sessionKey{maphash.Bytes(sessionKeySeeds[0], sessionID), maphash.Bytes(sessionKeySeeds[1], sessionID)}
+func newKeyOfBytes(sessionID []byte) Key {
+	return Key{maphash.Bytes(keySeeds[0], sessionID), maphash.Bytes(keySeeds[1], sessionID)}
 }
 
 // sessionSlot summarizes a session's records in one memtable. The zero key marks a free slot.
 type sessionSlot struct {
-	key sessionKey
+	key Key
 	// maxCommitIDTime is the highest of the records, and payloadBytes their total payload size.
 	maxCommitIDTime int64
 	payloadBytes    uint32
@@ -54,9 +54,9 @@ func getInitialSlotCount(sessionCount int) int {
 }
 
 // probe returns the slot that has key, or the free slot for it.
-func (s *sessionShard) probe(key sessionKey) *sessionSlot {
+func (s *sessionShard) probe(key Key) *sessionSlot {
 	for index := key[0]; ; index++ {
-		if slot := &s.slots[index&uint64(len(s.slots)-1)]; slot.key == key || slot.key == (sessionKey{}) {
+		if slot := &s.slots[index&uint64(len(s.slots)-1)]; slot.key == key || slot.key == (Key{}) {
 			return slot
 		}
 	}
@@ -66,18 +66,18 @@ func (s *sessionShard) resizeSlots(slotCount int) {
 	old := s.slots
 	s.slots = make([]sessionSlot, slotCount)
 	for _, slot := range old {
-		if slot.key != (sessionKey{}) {
+		if slot.key != (Key{}) {
 			*s.probe(slot.key) = slot
 		}
 	}
 }
 
-func (t *sessionTable) getShard(key sessionKey) *sessionShard {
+func (t *sessionTable) getShard(key Key) *sessionShard {
 	return &t.shards[key[1]%sessionShardCount]
 }
 
 // find returns nil if the table does not have key.
-func (t *sessionTable) find(key sessionKey) *sessionSlot {
+func (t *sessionTable) find(key Key) *sessionSlot {
 	shard := t.getShard(key)
 	if shard.usedCount == 0 {
 		return nil
@@ -89,7 +89,7 @@ func (t *sessionTable) find(key sessionKey) *sessionSlot {
 }
 
 // insert adds a key that the table does not have.
-func (t *sessionTable) insert(key sessionKey) *sessionSlot {
+func (t *sessionTable) insert(key Key) *sessionSlot {
 	shard := t.getShard(key)
 	shard.usedCount++
 	if 2*shard.usedCount > len(shard.slots) {

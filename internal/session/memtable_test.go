@@ -1,4 +1,4 @@
-package partition
+package session
 
 import (
 	"maps"
@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -16,7 +15,7 @@ import (
 // The model maps each live message index to the version that wrote it.
 func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		tables := []*memtable{newMemtable(0, nil)}
+		tables := []*Memtable{NewMemtable(0, nil)}
 		model := map[uint64]uint64{}
 		var head format.Head
 		for version := range uint64(rapid.IntRange(1, 30).Draw(t, "writeCount")) {
@@ -39,26 +38,26 @@ func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 			if version > 1 && !head.IsDeleted && rapid.IntRange(0, 9).Draw(t, "delete") == 0 {
 				write, model = backend.Write{IsDelete: true}, map[uint64]uint64{}
 			}
-			r := logentry.Record{SessionID: []byte("session")}
+			r := Record{SessionID: []byte("session")}
 			if err := computeResult(&write, head, version, 0, &r.Result); err != nil {
 				t.Fatal(err)
 			}
 			head = r.Head.WithMetadata("")
-			tables[len(tables)-1].addRecord(version, &r, getSessionKeyOfBytes(r.SessionID))
+			tables[len(tables)-1].AddRecord(version, &r, newKeyOfBytes(r.SessionID))
 			if rapid.IntRange(0, 5).Draw(t, "seal") == 0 {
-				tables = append(tables, newMemtable(version, nil))
+				tables = append(tables, NewMemtable(version, nil))
 			}
 		}
-		var commits []liveCommit
+		var commits []LiveCommit
 		high := head.NextIndex
 		for _, table := range slices.Backward(tables) {
-			if records, ok := table.findChain(getSessionKey("session")); ok {
-				commits, high = records.appendLiveCommits(commits, head.FirstIndex, high)
+			if records, ok := table.FindChain(NewKey("session")); ok {
+				commits, high = records.AppendLiveCommits(commits, head.FirstIndex, high)
 			}
 		}
 		actual := map[uint64]uint64{}
 		for _, commit := range commits {
-			for index := max(commit.firstIndex, head.FirstIndex); index < commit.nextIndex; index++ {
+			for index := max(commit.FirstIndex, head.FirstIndex); index < commit.NextIndex; index++ {
 				actual[index] = commit.Head.Version
 			}
 		}
@@ -94,7 +93,7 @@ func TestComputeResultRefusesFailedConditions(t *testing.T) {
 			backend.Write{TrimBefore: new(uint64(4)), MessageCount: 1}, live, pb.ErrorCode_ERROR_CODE_UNSPECIFIED,
 		},
 	} {
-		actual := computeResult(&test.write, test.head, 6, 0, &logentry.Result{}).GetCode()
+		actual := computeResult(&test.write, test.head, 6, 0, &Result{}).GetCode()
 		if actual != test.expected {
 			t.Errorf("%s: code is %v, expected %v", name, actual, test.expected)
 		}
@@ -103,26 +102,26 @@ func TestComputeResultRefusesFailedConditions(t *testing.T) {
 
 func TestFindDedupRecordFindsExactlyTheAddedIDs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		table, sessionCount := newMemtable(0, nil), rapid.IntRange(1, 40).Draw(t, "sessionCount")
-		var added []logentry.Record
+		table, sessionCount := NewMemtable(0, nil), rapid.IntRange(1, 40).Draw(t, "sessionCount")
+		var added []Record
 		for index := range rapid.IntRange(1, 300).Draw(t, "recordCount") {
-			r := logentry.Record{
+			r := Record{
 				SessionID:    []byte{byte(rapid.IntRange(1, sessionCount).Draw(t, "session"))},
 				CommitIDTime: rapid.Int64Range(0, 20).Draw(t, "time"),
 			}
-			r.Flags = logentry.HasCommitID
+			r.Flags = HasCommitID
 			r.DedupKey = [16]byte{1, byte(index), byte(index >> 8)}
 			r.Fingerprint = uint64(index)
 			r.Head.Version = rapid.Uint64Range(0, 50).Draw(t, "version")
-			_, isFound := table.findDedupRecord(getSessionKeyOfBytes(r.SessionID), r.DedupKey, r.CommitIDTime)
+			_, isFound := table.findDedupRecord(newKeyOfBytes(r.SessionID), r.DedupKey, r.CommitIDTime)
 			if isFound {
 				t.Fatalf("found record %d before it was added", index)
 			}
-			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.SessionID))
+			table.Size += table.AddRecord(1, &r, newKeyOfBytes(r.SessionID))
 			added = append(added, r)
 		}
 		for _, r := range added {
-			actual, _ := table.findDedupRecord(getSessionKey(string(r.SessionID)), r.DedupKey, r.CommitIDTime)
+			actual, _ := table.findDedupRecord(NewKey(string(r.SessionID)), r.DedupKey, r.CommitIDTime)
 			if actual != r.GetDedupRecord() {
 				t.Fatalf("found %+v, expected %+v", actual, r.GetDedupRecord())
 			}

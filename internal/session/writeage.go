@@ -1,4 +1,4 @@
-package partition
+package session
 
 import (
 	"time"
@@ -11,14 +11,14 @@ import (
 // the expiry of deduplication records.
 const maxClockSkew = 10 * time.Minute
 
-func isFutureCommitID(idTime, commitTime int64) bool {
+func IsFutureCommitID(idTime, commitTime int64) bool {
 	return idTime > commitTime+maxClockSkew.Microseconds()
 }
 
 // checkCommitIDTime refuses an ID that is dated too long after commitTime. A second replica
 // confirms that time, so one slow clock refuses nothing.
 func checkCommitIDTime(idTime, commitTime int64) *pb.Error {
-	if !isFutureCommitID(idTime, commitTime) {
+	if !IsFutureCommitID(idTime, commitTime) {
 		return nil
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
@@ -30,11 +30,11 @@ func checkCommitIDTime(idTime, commitTime int64) *pb.Error {
 
 // checkWriteAge refuses write if another attempt of its call may have taken effect and left the
 // deduplication window since. write has the caller's own commit ID and no deduplication record.
-func (e *evaluator) checkWriteAge(write queuedWrite) *pb.Error {
+func (e *Evaluator) checkWriteAge(write Request) *pb.Error {
 	if write.FirstSendTime.IsZero() {
 		return nil
 	}
-	age, window := e.state.measureWriteAge(write.FirstSendTime)
+	age, window := e.state.MeasureWriteAge(write.FirstSendTime)
 	if age < window {
 		return nil
 	}

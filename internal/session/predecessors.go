@@ -1,4 +1,4 @@
-package partition
+package session
 
 import (
 	"slices"
@@ -12,18 +12,18 @@ var errOutOfOrder = pb.NewError(pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER,
 
 // hasAcceptedPredecessors reports whether all predecessors of write precede it in this leader's log.
 // A predecessor that is already flushed counts as missing, which costs its client one more attempt.
-func (e *evaluator) hasAcceptedPredecessors(write queuedWrite) bool {
+func (e *Evaluator) hasAcceptedPredecessors(write Request) bool {
 	// A fragmented write passed this check in the same term, before its first fragment.
-	return write.isFragmented || !slices.ContainsFunc(write.Predecessors, func(earlier backend.Predecessor) bool {
-		return !e.hasUnflushedWrite(write.key, earlier)
+	return write.IsFragmented || !slices.ContainsFunc(write.Predecessors, func(earlier backend.Predecessor) bool {
+		return !e.hasUnflushedWrite(write.Key, earlier)
 	})
 }
 
-func (e *evaluator) hasUnflushedWrite(key sessionKey, write backend.Predecessor) bool {
+func (e *Evaluator) hasUnflushedWrite(key Key, write backend.Predecessor) bool {
 	if _, isProposed := e.overlay.dedupRecords[write.DedupKey]; isProposed {
 		return true
 	}
-	for _, table := range slices.Backward(e.state.getMemtables()) {
+	for _, table := range slices.Backward(e.state.GetMemtables()) {
 		if _, isFound := table.findDedupRecord(key, write.DedupKey, write.CommitIDTime); isFound {
 			return true
 		}

@@ -1,30 +1,29 @@
-package partition
+package session
 
 import (
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // computeResult applies write to the head current, which may be zero or a tombstone, and stores the
 // new head with the given version in r. It returns the error of a failed condition.
-func computeResult(write *backend.Write, current format.Head, version uint64, now int64, r *logentry.Result) *pb.Error {
-	currentVersion := getLiveVersion(current)
+func computeResult(write *backend.Write, current format.Head, version uint64, now int64, r *Result) *pb.Error {
+	currentVersion := GetLiveVersion(current)
 	if !write.MatchesVersion(currentVersion, current.RewriteVersion) {
 		conflict := pb.NewError(pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT,
 			"expected_version is %d, but the current version is %d", *write.ExpectedVersion, currentVersion)
 		conflict.CurrentVersion = currentVersion
 		return conflict
 	}
-	head := logentry.Head{Version: version, RewriteVersion: version, UpdateTime: max(now, current.UpdateTime)}
+	head := Head{Version: version, RewriteVersion: version, UpdateTime: max(now, current.UpdateTime)}
 	if head.UpdateTime > now+maxClockSkew.Microseconds() {
 		head.UpdateTime = now // The time of a fast clock would otherwise stay until the correct clocks reach it.
 	}
 	if write.IsDelete {
-		r.Flags, head.IsDeleted = logentry.IsDelete|logentry.HasRemoval, true
+		r.Flags, head.IsDeleted = IsDelete|HasRemoval, true
 		if currentVersion == 0 {
-			r.Flags, head.Version, head.RewriteVersion = logentry.IsDelete, 0, 0
+			r.Flags, head.Version, head.RewriteVersion = IsDelete, 0, 0
 		}
 		r.Head = head
 		return nil
@@ -43,7 +42,7 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 		if *write.TruncateFrom < head.NextIndex {
 			head.FirstIndex, head.NextIndex, head.RewriteVersion = min(head.FirstIndex,
 				*write.TruncateFrom), *write.TruncateFrom, version
-			r.Flags |= logentry.HasRemoval
+			r.Flags |= HasRemoval
 		}
 	}
 	head.NextIndex += uint64(write.MessageCount)
@@ -55,7 +54,7 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 		}
 		if *write.TrimBefore > head.FirstIndex {
 			head.FirstIndex = *write.TrimBefore
-			r.Flags |= logentry.HasRemoval
+			r.Flags |= HasRemoval
 		}
 	}
 	r.Head, r.MessageCount = head, write.MessageCount
@@ -63,40 +62,41 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 }
 
 // setMetadata stores in r the metadata that its session has after write. head is the session's before write.
-func (e *evaluator) setMetadata(write queuedWrite, head format.Head, r *logentry.Record) {
+func (e *Evaluator) setMetadata(write Request, head format.Head, r *Record) {
 	current := head.Metadata
 	switch {
 	case write.IsDelete:
 	case write.Metadata != nil && *write.Metadata != current:
 		r.Metadata = *write.Metadata
-		r.Flags |= logentry.HasMetadata
+		r.Flags |= HasMetadata
 	case write.Metadata == nil && current != "" && e.remainsUncertain(write, head):
-		r.Flags |= logentry.HasMetadata
+		r.Flags |= HasMetadata
 	default:
 		r.Metadata = current
-		if current != "" && e.state.isFirstInMemtable(write.key) {
-			r.Flags |= logentry.HasMetadata
+		if current != "" && e.state.IsFirstInMemtable(write.Key) {
+			r.Flags |= HasMetadata
 		}
 	}
 	if current != "" && r.Metadata != current {
-		r.Flags |= logentry.HasRemoval | logentry.RemovesMetadata
+		r.Flags |= HasRemoval | RemovesMetadata
 	}
 }
 
 // remainsUncertain reports whether head may have removed metadata, and write does not accept that state. Only the
 // truncation of exactly the unreadable last message does.
-func (e *evaluator) remainsUncertain(write queuedWrite, head format.Head) bool {
+func (e *Evaluator) remainsUncertain(write Request, head format.Head) bool {
 	isAccepted := write.TruncateFrom != nil && *write.TruncateFrom == head.NextIndex-1
-	return !isAccepted && e.state.isUncertainVersion(head.Version)
+	return !isAccepted && e.state.IsUncertainVersion(head.Version)
 }
 
-// responseStorage lets one allocation hold the responses of a whole entry.
-type responseStorage struct {
+// ResponseStorage lets one allocation hold the responses of a whole entry.
+type ResponseStorage struct {
 	response pb.Response
 	commit   pb.CommitResponse
 }
 
-func (s *responseStorage) fill(requestID uint64, isDelete bool, outcome format.DedupRecord) *pb.Response {
+// FillResponse returns the response to a write with outcome.
+func (s *ResponseStorage) FillResponse(requestID uint64, isDelete bool, outcome format.DedupRecord) *pb.Response {
 	s.response.Id = requestID
 	if isDelete {
 		s.response.Delete = &pb.DeleteResponse{Deleted: outcome.Version != 0}

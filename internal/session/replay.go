@@ -1,14 +1,11 @@
-package partition
+package session
 
 import (
 	"cmp"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
-	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -19,24 +16,19 @@ import (
 
 // checkReplay accepts write unless it is a replay. write has the caller's own commit
 // ID and no deduplication record, so no memtable has it.
-func (e *evaluator) checkReplay(write queuedWrite) verdict {
-	isReplay, err := e.state.isIndexedReplay(write.Write, write.pages)
+func (e *Evaluator) checkReplay(write Request) EvaluationResult {
+	isReplay, err := e.state.IsIndexedReplay(write.Write)
 	if err != nil {
-		return verdict{indexError: err}
+		return EvaluationResult{IndexError: err}
 	}
 	if !isReplay {
-		return verdict{}
+		return EvaluationResult{}
 	}
 	refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
 		"this request was applied to session %q before the deduplication window, and is not applied again; "+
 			"a new request needs a new commit_id", write.SessionID)
 	refusal.IsExpired = true
-	return newStateErrorVerdict(write, refusal)
-}
-
-// isRememberedRequest needs only the flushed tree, because an unflushed write still has its deduplication record.
-func isRememberedRequest(flushed *tree.Tree, write *backend.Write) (bool, error) {
-	return flushed.HasRequest(write.SessionHash, format.GetRequestDigest(&write.DedupKey, write.Fingerprint))
+	return newStateErrorResult(write, refusal)
 }
 
 // unchainedDelete is the delete of a missing session, with the caller's own commit ID.
@@ -45,13 +37,13 @@ type unchainedDelete struct {
 	recordIndex int32
 }
 
-func (c chain) collectRequests() (session format.SessionRequests) {
+func (c Chain) collectRequests() (session format.SessionRequests) {
 	for index := c.last; index != noRecord; index = c.records.getElement(index).previous {
 		r := c.records.getElement(index)
 		if r.HasOpaqueCommitID() {
 			session.AddOlderRequest(r.GetRequest())
 		}
-		if r.Flags&logentry.HasRemoval != 0 {
+		if r.Flags&HasRemoval != 0 {
 			kept := format.IndexRange{First: r.Head.FirstIndex, Next: r.Head.NextIndex - uint64(r.MessageCount)}
 			session.AddOlderRemoval(format.Removal{Time: r.Head.UpdateTime, Kept: kept})
 		}
@@ -59,11 +51,11 @@ func (c chain) collectRequests() (session format.SessionRequests) {
 	return session
 }
 
-// collectRequests returns what the run of a sealed memtable remembers, sorted by session hash.
-func (m *memtable) collectRequests() (sessions []format.SessionRequests) {
+// CollectRequests returns what the run of a sealed memtable remembers, sorted by session hash.
+func (m *Memtable) CollectRequests() (sessions []format.SessionRequests) {
 	for index, sessionID := range m.sessionIDs.iterateStrings() {
-		if m.hasOpaqueCommitIDs || m.hasRemoval[index] {
-			session := chain{m.records, m.lastRecords[index]}.collectRequests()
+		if m.HasOpaqueCommitIDs || m.hasRemoval[index] {
+			session := Chain{m.records, m.lastRecords[index]}.collectRequests()
 			session.SessionHash = keyspace.HashSessionID(sessionID)
 			sessions = append(sessions, session)
 		}

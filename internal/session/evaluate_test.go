@@ -1,4 +1,4 @@
-package partition
+package session
 
 import (
 	"errors"
@@ -9,9 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
-	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
-	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -29,58 +27,58 @@ type fakeState struct {
 	admissionCount        int
 }
 
-func (s *fakeState) getHead(string, sessionKey, tree.Pages) (format.Head, error) {
+func (s *fakeState) GetHead(string, Key) (format.Head, error) {
 	return format.Head{Version: 7}, s.headError
 }
 
-func (s *fakeState) getMemtables() []*memtable { return nil }
+func (s *fakeState) GetMemtables() []*Memtable { return nil }
 
-func (s *fakeState) isUncertainVersion(uint64) bool { return false }
+func (s *fakeState) IsUncertainVersion(uint64) bool { return false }
 
-func (s *fakeState) isFirstInMemtable(sessionKey) bool { return true }
+func (s *fakeState) IsFirstInMemtable(Key) bool { return true }
 
-func (s *fakeState) findIndexedDedupRecord(*backend.Write, tree.Pages) (format.DedupRecord, bool, error) {
+func (s *fakeState) FindIndexedDedupRecord(*backend.Write) (format.DedupRecord, bool, error) {
 	return format.DedupRecord{}, false, s.dedupError
 }
 
-func (s *fakeState) isIndexedReplay(*backend.Write, tree.Pages) (bool, error) {
+func (s *fakeState) IsIndexedReplay(*backend.Write) (bool, error) {
 	return s.isReplay, nil
 }
 
-func (s *fakeState) isCommitIDExpired(idTime int64) bool { return idTime <= testWatermark }
+func (s *fakeState) IsCommitIDExpired(idTime int64) bool { return idTime <= testWatermark }
 
-func (s *fakeState) getDedupLoss() *formatpb.DedupLoss { return nil }
+func (s *fakeState) GetDedupLoss() *formatpb.DedupLoss { return nil }
 
-func (s *fakeState) measureWriteAge(time.Time) (age, window time.Duration) {
+func (s *fakeState) MeasureWriteAge(time.Time) (age, window time.Duration) {
 	return s.writeAge, time.Hour
 }
 
-func (s *fakeState) admitWrite(queuedWrite, format.Head, float64) *pb.Error {
+func (s *fakeState) AdmitWrite(Request, format.Head) *pb.Error {
 	s.admissionCount++
 	return s.refusal
 }
 
-// proposeWrite evaluates a commit of one message, adds it to the overlay if it is accepted, and describes the verdict.
-func proposeWrite(e *evaluator, request backend.Write) string {
+// proposeWrite evaluates a commit of one message, adds it to the overlay if it is accepted, and describes the result.
+func proposeWrite(e *Evaluator, request backend.Write) string {
 	request.MessageCount, request.HasCommitID = 1, true
-	write := queuedWrite{Write: &request, key: getSessionKey(request.SessionID)}
-	var r logentry.Record
-	result := e.evaluateWrite(write, testCommitTime, testCommitTime, 0, &r)
+	write := Request{Write: &request, Key: NewKey(request.SessionID)}
+	var r Record
+	result := e.EvaluateWrite(write, testCommitTime, testCommitTime, &r)
 	switch {
-	case result.isAccepted():
-		e.overlay.addWrite(&acceptedWrite{write, r.GetDedupRecord()}, &r)
+	case result.IsAccepted():
+		e.AddProposedWrite(write, &r)
 		return fmt.Sprint("accepted as version ", r.Head.Version)
-	case result.refusal != nil:
-		return result.refusal.Code.Name()
-	case result.indexError != nil:
-		return result.indexError.Error()
-	case result.response.Error != nil:
-		return result.response.Error.Code.Name() + " after a barrier"
+	case result.Refusal != nil:
+		return result.Refusal.Code.Name()
+	case result.IndexError != nil:
+		return result.IndexError.Error()
+	case result.Response.Error != nil:
+		return result.Response.Error.Code.Name() + " after a barrier"
 	}
-	return fmt.Sprintf("version %d after a barrier", result.response.Commit.Version)
+	return fmt.Sprintf("version %d after a barrier", result.Response.Commit.Version)
 }
 
-func TestVerdictsAfterAProposedWrite(t *testing.T) {
+func TestEvaluationResultsAfterAProposedWrite(t *testing.T) {
 	proposedID, errLookup := [16]byte{1}, errors.New("lookup failed")
 	lastIDTime := testCommitTime + maxClockSkew.Microseconds()
 	for name, test := range map[string]struct {
@@ -119,7 +117,7 @@ func TestVerdictsAfterAProposedWrite(t *testing.T) {
 			state: fakeState{refusal: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL}}, expected: "buffer_full",
 		},
 	} {
-		e := &evaluator{state: &fakeState{}, overlay: newOverlay(7)}
+		e := &Evaluator{state: &fakeState{}, overlay: newOverlay(7)}
 		proposeWrite(e, backend.Write{DedupKey: proposedID})
 		e.state = &test.state
 		if actual := proposeWrite(e, test.write); actual != test.expected {
@@ -134,9 +132,9 @@ func TestVerdictsAfterAProposedWrite(t *testing.T) {
 
 func TestRefusalOfCommitIDTimeHasClusterTime(t *testing.T) {
 	for _, idTime := range []int64{testWatermark, testCommitTime + maxClockSkew.Microseconds() + 1} {
-		e := &evaluator{state: &fakeState{}, overlay: newOverlay(7)}
-		write := queuedWrite{Write: &backend.Write{HasCommitID: true, CommitIDTime: idTime}}
-		message := e.evaluateWrite(write, testCommitTime, testCommitTime, 0, &logentry.Record{}).refusal.GetMessage()
+		e := &Evaluator{state: &fakeState{}, overlay: newOverlay(7)}
+		write := Request{Write: &backend.Write{HasCommitID: true, CommitIDTime: idTime}}
+		message := e.EvaluateWrite(write, testCommitTime, testCommitTime, &Record{}).Refusal.GetMessage()
 		if clusterTime, _ := backend.ParseClusterTime(message); clusterTime.UnixMicro() != testCommitTime {
 			t.Errorf("%q has the time %v, expected %d microseconds", message, clusterTime, testCommitTime)
 		}

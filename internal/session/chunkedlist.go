@@ -1,4 +1,4 @@
-package partition
+package session
 
 // chunkLength keeps a chunk of records within the allocator's small size classes.
 const chunkLength = 256
