@@ -10,4 +10,5 @@
   `clearSession`, if a later run has paused with that ID. Storing the summary would then restore deleted history, so a fix must assume unique call IDs.
   With a repeated ID, the context has both pauses, and either run can be the caller.
 - **Not tried:** Recording in the session which pauses have ended. That would rule out the earlier run of a repeated ID, unless it is resumed twice.
-- **Test:** `test/knownbugs/frameworks/approved-run-omits-summary.mjs`, which is expected to fail.
+- **Replaced:** The adapter [no longer infers runs](typescript-adapters-without-inference.md). The tests are
+  `openai-agents-compaction.test.ts` and `differential-sessions.test.ts`.

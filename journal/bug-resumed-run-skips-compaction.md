@@ -12,4 +12,5 @@
   [lost other runs' turns](bug-resumed-run-adopts-foreign-pause.md). Inferring the input from the current items
   [restored removed ones](bug-resumed-compaction-restores-removed-items.md).
 - **Not tried:** For the second case, recording a fingerprint in the `RunContext` at every read.
-- **Test:** `test/knownbugs/frameworks/resumed-run-skips-compaction.mjs`, which is expected to fail.
+- **Replaced:** The adapter [no longer infers runs](typescript-adapters-without-inference.md). The tests are
+  `openai-agents-compaction.test.ts` and `differential-sessions.test.ts`.

@@ -5,4 +5,5 @@
   question, the call and the result after the summary. Nothing is lost. Release 0.3.0 removed them.
 - **Cause (by reading):** an append without `runContext` belongs to no run, so the run's own items count as another writer's.
 - **Open:** no fix has been attempted. Forwarding `runContext` avoids the bug.
-- **Test:** `test/knownbugs/frameworks/subclass-keeps-summarized-items.mjs`, which is expected to fail.
+- **Replaced:** The adapter [no longer infers runs](typescript-adapters-without-inference.md). The tests are
+  `openai-agents-compaction.test.ts` and `differential-sessions.test.ts`.

@@ -12,8 +12,7 @@ import { acquireBuffer, releaseBuffer } from "./write-buffers.js";
 const net = process.getBuiltinModule("node:net");
 const loadTls = () => process.getBuiltinModule("node:tls");
 
-const handshakeAdvice =
-  "the node is older than this SDK (upgrade the nodes first), has another TLS setting, or is at its connection limit";
+const handshakeAdvice = "the server is not a qcommit node, has another TLS setting, or is at its connection limit";
 
 export interface StreamHandler {
   /** The first batch is the answer to the Hello. */

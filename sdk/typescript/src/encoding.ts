@@ -47,12 +47,11 @@ function finishFrame({ buffer, offset }: FieldWriter): Buffer {
 
 function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, timeoutMs, age }: pb.Request): void {
   writer.writeInteger(1, id);
-  // An older node refuses the fields 11 to 13, and would ignore their options in the plain fields.
-  writer.writeMessage(operation.commit?.metadata === undefined ? 2 : 11, operation.commit, writeCommit);
+  writer.writeMessage(2, operation.commit, writeCommit);
   writer.writeMessage(3, operation.delete, writeDelete);
-  writer.writeMessage(operation.read?.withCommitTimes ? 12 : 4, operation.read, writeRead);
+  writer.writeMessage(4, operation.read, writeRead);
   writer.writeMessage(5, operation.stat, writeStat);
-  writer.writeMessage(operation.listPartition?.isRecent ? 13 : 6, operation.listPartition, writeListPartition);
+  writer.writeMessage(6, operation.listPartition, writeListPartition);
   writer.writeMessage(7, operation.flushPartition, writeFlushPartition);
   for (const commitId of precedingCommitIds) writer.writeBytes(8, commitId);
   writer.writeInteger(9, timeoutMs);

@@ -78,19 +78,16 @@ export class RouteLoader {
     return Array.isArray(result) ? result : [];
   }
 
-  /** Returns false for the map of a node whose release does not name its cluster. */
   #isForeign({ clusterId }: pb.Routes): boolean {
-    return this.dialer.clusterId !== 0n && clusterId !== 0n && clusterId !== this.dialer.clusterId;
+    return this.dialer.clusterId !== 0n && clusterId !== this.dialer.clusterId;
   }
 
   #applyMap(map: pb.Routes): void {
     const isRestore = this.#isForeign(map);
     const obsoleteConnections = isRestore ? this.pool.removeConnections() : [];
     if (isRestore) this.table.forgetLeaders();
-    if (map.clusterId !== 0n) {
-      this.dialer.clusterId = map.clusterId;
-      this.#originId = map.originId;
-    }
+    this.dialer.clusterId = map.clusterId;
+    this.#originId = map.originId;
     this.dialer.hasGateways = map.hasGateways;
     this.table.applyRoutes(map.routes);
     for (const connection of obsoleteConnections) {

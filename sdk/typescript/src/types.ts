@@ -90,7 +90,7 @@ export interface Page {
   hasMore: boolean;
   /** Changes at a creation, a truncation, a restore and a recovery. After the last two it can exceed `version`. */
   rewriteVersion: number;
-  /** The cluster that assigned the versions. Undefined while it has nodes of release 0.3.0 or earlier. */
+  /** The cluster that assigned the versions. Undefined for a missing session. */
   clusterId?: string;
   /** With `withCommitTimes`: the commit time of each message. */
   commitTimes?: Date[];

@@ -10,8 +10,6 @@ const maxMetadataSize = 1024;
 const sortPrefixSize = 16;
 /** Precedes the sort key in the cursor of a list by recency. No session ID contains it. */
 export const recentCursorMarker = "\x01";
-/** Starts the sort keys of the years 1970 to 2112, which release 0.3.0 returns as cursors. */
-const legacyRecentCursorPrefix = "7ff";
 export const maxMessageCount = 10_000;
 export const maxCommitSize = 16 << 20;
 
@@ -71,7 +69,7 @@ function removeCursorMarker(cursor: string): string {
 export function parseListCursor(cursor: string, isRecent: boolean): string {
   const sortKey = removeCursorMarker(cursor);
   const hasMarker = sortKey !== cursor;
-  const isValid = isRecent ? sortKey !== "" && (hasMarker || cursor.startsWith(legacyRecentCursorPrefix)) : !hasMarker;
+  const isValid = isRecent ? sortKey !== "" && hasMarker : !hasMarker;
   if (isValid || cursor === "") return sortKey;
   throw new InvalidArgumentError(
     `cursor is ${JSON.stringify(cursor.slice(0, 100))}; expected the cursor of a list with this order`,

@@ -50,12 +50,6 @@ export function convertFailure({ code, message, currentVersion, retryAfterMs }: 
   if (code === pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT)
     return new errors.VersionConflictError(message, currentVersion);
   if (code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) return new errors.BufferFullError(message, retryAfterMs);
-  // This is the answer of a node before version 0.3.0 to a v2 field.
-  if (message === "the Request has 0 operations; expected 1") {
-    return new errors.InvalidArgumentError(
-      "prefix deletes, metadata, commit times and the order by recency need version 0.3.0 or later on every node",
-    );
-  }
   return new (errorClasses[code] ?? errors.UnavailableError)(message);
 }
 

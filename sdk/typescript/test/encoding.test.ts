@@ -134,7 +134,7 @@ test.each(integers)("encodes every operation with integers from %i", (id) => {
   );
 });
 
-test("encodes an operation with an option that older nodes ignore in its v2 field", () => {
+test("encodes metadata, commit times and the order by recency", () => {
   const operations: pb.Operation[] = [
     { commit: { sessionId: "a", commitId: "b", messages: [], messageSizes: [], metadata: "" } },
     { read: { sessionId: "a", withCommitTimes: true } },
@@ -142,9 +142,9 @@ test("encodes an operation with an option that older nodes ignore in its v2 fiel
   ];
   const frame = encodeBatch(operations.map((operation) => ({ id: 1, operation, precedingCommitIds: [] })));
   expect(decodeRequests(frame)).toMatchObject([
-    { commit: undefined, commitV2: { metadata: Buffer.alloc(0) } },
-    { read: undefined, readV2: { withCommitTimes: true } },
-    { listPartition: undefined, listPartitionV2: { order: generated.ListOrder.LIST_ORDER_RECENT } },
+    { commit: { metadata: Buffer.alloc(0) } },
+    { read: { withCommitTimes: true } },
+    { listPartition: { order: generated.ListOrder.LIST_ORDER_RECENT } },
   ]);
 });
 

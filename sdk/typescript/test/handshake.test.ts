@@ -20,7 +20,7 @@ async function startServer(server: Server): Promise<string> {
 const createResponder = (...bytes: number[]) => createServer((socket) => socket.resume().write(Buffer.from(bytes)));
 
 test.each<[string, string, () => Server]>([
-  ["serves only HTTP/2", "upgrade the nodes first", () => createHttp2Server()],
+  ["serves only HTTP/2", "not a qcommit node", () => createHttp2Server()],
   ["closes the connection", "connection limit", () => createServer((socket) => socket.destroy())],
   ["announces a frame of 4 GiB", "a frame has 4294967295 bytes", () => createResponder(...magic, 255, 255, 255, 255)],
   ["sends an invalid message", "exceeds its message", () => createResponder(...magic, 2, 0, 0, 0, 0x0a, 9)],

@@ -66,6 +66,5 @@ test("a list refuses the cursor of the other order", async () => {
   const recent = await client.list({ prefix, order: "recent", limit: 1 });
   await expect(client.list({ cursor: recent.cursor })).rejects.toThrow("with this order");
   await expect(client.list({ order: "recent", cursor: byId.cursor })).rejects.toThrow("with this order");
-  const legacyCursor = recent.cursor?.slice(1);
-  expect((await client.list({ prefix, order: "recent", cursor: legacyCursor })).sessions).toHaveLength(1);
+  await expect(client.list({ order: "recent", cursor: recent.cursor?.slice(1) })).rejects.toThrow("with this order");
 });
