@@ -43,6 +43,11 @@ func ListPendingSessions(
 	if version >= manifest.LastVersion {
 		return nil, false, nil // Other writes may have these versions.
 	}
+	// A flush without versions has no session, and its last version can be outdated.
+	manifest = manifest.CloneVT()
+	manifest.Runs = slices.DeleteFunc(manifest.Runs, func(run *formatpb.Run) bool {
+		return run.FlushCount == 1 && run.Sessions.GetEntryCount() == 0
+	})
 	publishedRunCount := countReceivedRuns(manifest.Runs, version)
 	isMerged := func(run *formatpb.Run) bool { return run.FlushCount > 1 || run.LastVersion <= version }
 	if slices.ContainsFunc(manifest.Runs[publishedRunCount:], isMerged) ||
