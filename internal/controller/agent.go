@@ -30,6 +30,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/disk"
@@ -54,7 +55,7 @@ const (
 type Partitions interface {
 	GetReports() []partition.Report
 	RequestSplit(firstHash uint64, depth uint32)
-	GetBufferFill() float64
+	GetBufferUsage() buffer.Usage
 	GetDiskStatus() *pb.DiskStatus
 	SuspendWrites(duration time.Duration)
 	SetFlushesSuspended(isSuspended bool)

@@ -79,7 +79,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 		for _, group := range a.options.Host.Groups() {
 			a.local.applyRecord(clusterMap, group, successions[group.ID()])
 		}
-		bufferFill = a.options.Partitions.GetBufferFill()
+		bufferFill = a.options.Partitions.GetBufferUsage().Fill
 		disk = a.options.Partitions.GetDiskStatus()
 		latencies = a.options.Host.GetLatencies()
 		busyTime = a.options.Host.GetBusyTime()

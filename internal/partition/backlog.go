@@ -113,11 +113,7 @@ func (p *partition) releaseSpilledMemtables(flushedIndex uint64) {
 	b, m := &p.backlog, p.manager
 	for len(b.memtables) > 0 && b.memtables[0].SealIndex <= flushedIndex {
 		size := b.memtables[0].Size
-		m.spilledBytes -= size
-		p.addBufferedBytes(-size)
-		if p.flusher != nil {
-			m.drainedBytes += size
-		}
+		p.addBufferedBytes(-size, -size)
 		p.lastReleased = nil
 		b.removeOldestMemtable()
 	}
@@ -130,16 +126,17 @@ func (p *partition) releaseSpilledMemtables(flushedIndex uint64) {
 }
 
 // releaseBacklog leaves the tables to the next state machine of the same log, if one starts at once.
-func (p *partition) releaseBacklog() {
+func (p *partition) releaseBacklog() (spilledSize int64) {
 	m := p.manager
 	if p.backlog.cancel != nil {
 		p.backlog.cancel()
 	}
 	for _, table := range p.backlog.memtables {
-		m.spilledBytes -= table.Size
+		spilledSize += table.Size
 	}
 	m.spiller.unclaimedTables = append(m.spiller.unclaimedTables, p.backlog.index...)
 	p.backlog = partitionBacklog{}
+	return spilledSize
 }
 
 // SkipReplay implements replication.StateMachine with the tables that the disk has of this log.
@@ -182,8 +179,7 @@ func (p *partition) adoptTable(table *backlog.Table) error {
 		active.StartIndex = summary.SealIndex
 		p.backlog.addMemtable(spilledMemtable{summary, now, now})
 		p.lastVersion = max(p.lastVersion, summary.LastVersion)
-		p.manager.spilledBytes += summary.Size
-		p.addBufferedBytes(summary.Size)
+		p.addBufferedBytes(summary.Size, summary.Size)
 	}
 	p.backlog.index = append(p.backlog.index, table)
 	return nil

@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/session"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -13,8 +13,8 @@ func (m *Manager) getTargetDrainTime() time.Duration {
 	return m.options.Settings.Get().GetEraseSchedule().BatchStage / 2
 }
 
-func (p *partition) describeBacklog() admission.Backlog {
-	return admission.Backlog{
+func (p *partition) describeBacklog() buffer.Backlog {
+	return buffer.Backlog{
 		Size: p.bufferedBytes, SealedCount: p.getMemtableCount() - 1, Age: p.getReportedUnflushedAge(),
 		TargetDrainTime: p.manager.getTargetDrainTime(),
 	}
@@ -24,7 +24,7 @@ func (p *partition) describeBacklog() admission.Backlog {
 // which would start to refuse commits, gets an upper bound of the drained bytes, as if that object were the only one.
 func (u *uploader) recordProgress(addedSize, objectSize int, memtableSize int64) {
 	m := u.partition.manager
-	m.admission.AddProgress(m.host.Now(), float64(addedSize))
+	m.budget.AddProgress(m.host.Now(), float64(addedSize))
 	drainedSize := float64(addedSize) / float64(objectSize) * float64(memtableSize)
 	u.limiter.AddProgress(m.host.Now(), drainedSize, u.partition.describeBacklog())
 	for _, p := range m.partitions {
@@ -47,16 +47,16 @@ func (u *uploader) needsEarlySeal(age, splitDelay time.Duration) bool {
 }
 
 // admitToBacklog returns buffer_full unless both the partition's backlog and the node's buffer can take write.
-func (p *partition) admitToBacklog(write session.Request, quorumFill float64) *pb.Error {
+func (p *partition) admitToBacklog(write session.Request, quorumLevel buffer.Level) *pb.Error {
 	m, limiter := p.manager, &p.flusher.uploader.limiter
-	retryAfter := limiter.GetRetryDelay(m.host.Now(), m.admission.IsLightClient(write.ClientKey))
+	retryAfter := limiter.GetRetryDelay(m.host.Now(), m.budget.IsLightClient(write.ClientKey))
 	if retryAfter > 0 && !write.IsDelete {
 		err := m.newBufferFullError(retryAfter)
 		err.Message = "commits are throttled to the rate of the object store, because a longer flush backlog " +
 			"would miss the erase deadline"
 		return err
 	}
-	if err := m.admit(write.Write, p.getSessionBytes(write), quorumFill); err != nil {
+	if err := m.admit(write.Write, p.getSessionBytes(write), quorumLevel); err != nil {
 		return err
 	}
 	limiter.ChargeBytes(getAdmissionSize(write.Write))

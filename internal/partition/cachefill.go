@@ -22,7 +22,7 @@ const maxCopiedBacklogSize = 256 << 20
 
 func (m *Manager) shouldFillCache() bool {
 	return m.options.DiskCache.IsEnabled() && !m.options.Scheduler.IsDiskBusy() &&
-		!m.congestion.isActive(m.host.Now()) && m.spilledBytes <= maxCopiedBacklogSize
+		!m.congestion.isActive(m.host.Now()) && m.budget.GetUsage().SpilledBytes <= maxCopiedBacklogSize
 }
 
 // updatePinLimit lets followers keep entries in memory only while a cacheFill will use them.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -14,9 +15,9 @@ import (
 // committedState implements session.CommittedState.
 type committedState struct {
 	partition *partition
-	// pages and quorumFill belong to the write that is being evaluated.
-	pages      tree.Pages
-	quorumFill float64
+	// pages and quorumLevel belong to the write that is being evaluated.
+	pages       tree.Pages
+	quorumLevel buffer.Level
 }
 
 func (c *committedState) GetHead(sessionID string, key session.Key) (format.Head, error) {
@@ -72,7 +73,7 @@ func (c *committedState) AdmitWrite(write session.Request, head format.Head) *pb
 	if err := c.partition.checkIndexBudget(write.Write, head); err != nil {
 		return err
 	}
-	return c.partition.admitToBacklog(write, c.quorumFill)
+	return c.partition.admitToBacklog(write, c.quorumLevel)
 }
 
 // isRememberedRequest needs only the flushed tree, because an unflushed write still has its deduplication record.

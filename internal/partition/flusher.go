@@ -137,7 +137,7 @@ func (f *flusher) advance() {
 	}
 	f.edits.releaseEdits(p.tree.Manifest().LogIndex)
 	if len(p.memtables) > 1 || len(p.backlog.memtables) > 0 {
-		f.updateUrgency(p.group.GetQuorumFill())
+		f.updateUrgency(p.group.GetQuorumLevel().Fill)
 	}
 	if f.lineage.mayWriteBucket() {
 		f.uploader.startUploads()

@@ -14,7 +14,7 @@ func (p *partition) applyFragment(index uint64, data []byte) {
 	}
 	active.Size += size
 	p.writtenBytes += uint64(len(data))
-	p.addBufferedBytes(size)
+	p.addBufferedBytes(size, 0)
 	if p.writer != nil {
 		p.writer.largeWrites.window.completeFragment(index, p.manager.host.Now())
 	}

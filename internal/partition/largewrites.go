@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
@@ -117,7 +118,7 @@ func (p *partition) advanceLargeWrites() bool {
 		return false
 	case !p.hasSpaceForFragments():
 		// Fragments that cannot commit would block the entries that release space.
-		w.refuseLargeWrites(p.manager.newBufferFullError(fixedRetryDelay))
+		w.refuseLargeWrites(p.manager.newBufferFullError(buffer.FixedRetryDelay))
 		return false
 	case !p.group.CanPropose() || l.current == nil && p.flusher.needsSeal():
 		return false
@@ -157,7 +158,7 @@ func (w *writer) admitLargeWrite(write *largeWrite) bool {
 		return false
 	}
 	now := p.group.GetCommitTime().UnixMicro()
-	return w.acceptWrite(write.queuedWrite, now, p.group.LimitCommitTime(now), p.group.GetQuorumFill(),
+	return w.acceptWrite(write.queuedWrite, now, p.group.LimitCommitTime(now), p.group.GetQuorumLevel(),
 		&session.Record{})
 }
 

@@ -3,6 +3,7 @@ package partition
 import (
 	"math"
 
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/session"
 )
@@ -24,8 +25,8 @@ func (m *Manager) estimateInflowRate(table *session.Memtable) float64 {
 
 // updateUrgency makes late flushes urgent if a caller waits for them, a buffer is filling or commits are throttled.
 func (f *flusher) updateUrgency(quorumFill float64) {
-	fill := max(f.partition.manager.bufferFill, quorumFill)
-	f.uploader.isUrgent.Store(len(f.requests) > 0 || fill > maxPacedFill || f.partition.isThrottling())
+	fill := max(f.partition.manager.budget.GetUsage().Fill, quorumFill)
+	f.uploader.isUrgent.Store(len(f.requests) > 0 || fill > buffer.MaxPacedFill || f.partition.isThrottling())
 }
 
 // waitForLateFlush returns the schedule of a late flush of size bytes once it may start, or once the term has ended.

@@ -28,7 +28,7 @@ func TestBacklogDrainsAtFourTimesItsInflowUnlessUrgent(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			runtime := sched.NewSystemRuntime()
-			manager := &Manager{bufferFill: test.bufferFill, options: Options{
+			manager := &Manager{budget: newFilledBudget(test.bufferFill), options: Options{
 				Runtime: runtime, Scheduler: pacing.NewScheduler(runtime), FlushInterval: 10 * time.Second,
 				MemtableSize: 32 << 20, ResidentLimit: 4 << 30,
 				Settings: clustersettings.NewCurrent(clustersettings.GetDefaults()),

@@ -12,10 +12,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/bootclock"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -89,7 +89,6 @@ type Manager struct {
 	uploadWeight      atomic.Int64
 
 	failedUploadSize, failedUploadClearTime atomic.Int64
-	wasLogFull                              atomic.Bool
 
 	pageLoadSlots   *sched.Semaphore
 	bucketLoadSlots *sched.Semaphore
@@ -117,21 +116,9 @@ type Manager struct {
 	congestion     congestion
 	appliedRecords session.RecordBatch
 
-	admission                                  *admission.Controller
-	bufferedBytes, drainedBytes, writableBytes int64
-	bufferFill                                 float64
-	nextUpdate, lastFileRemoval                time.Duration
-	// spilledBytes is the part of bufferedBytes in spilled memtables.
-	spilledBytes int64
-	spiller      spiller
-	// inflowBytes and replicaInflowBytes are what the leaders and all replicas have buffered since the last report to
-	// the scheduler.
-	inflowBytes, replicaInflowBytes int64
-	// backlogFill tells how far the flushes are behind. Unlike bufferFill, it does not fall with a larger disk.
-	backlogFill float64
-	forecast    bufferForecast
-	// indexFill is the used fraction of the disk budget of the trees.
-	indexFill float64
+	budget                      *buffer.Budget
+	nextUpdate, lastFileRemoval time.Duration
+	spiller                     spiller
 	// isFlushSuspended is the argument of the last SetFlushesSuspended.
 	isFlushSuspended bool
 	// suspendedUntil is the time until which writes are refused.
@@ -165,8 +152,10 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		bucketLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
 		leaderships:     backend.NewLeaderships(),
 		outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
-		admission:       admission.NewController(options.ResidentLimit), hasUnusedFiles: true,
-		spiller: spiller{unclaimedTables: options.BacklogTables}, writableBytes: options.Log.GetWritableBytes(),
+		budget: buffer.NewBudget(buffer.Options{
+			Limit: options.BufferLimit, ResidentLimit: options.ResidentLimit, Settings: options.Settings,
+		}, options.Log.GetWritableBytes()), hasUnusedFiles: true,
+		spiller: spiller{unclaimedTables: options.BacklogTables},
 	}
 }
 
@@ -250,18 +239,16 @@ func (m *Manager) StartIteration() {
 	}
 	m.nextUpdate = m.host.Now() + timeouts.TickInterval/2
 	m.congestion.finishWindow(m.host.Now())
-	m.writableBytes = m.options.Log.GetWritableBytes()
+	m.budget.SetDiskUsage(m.options.Log.GetWritableBytes(), m.options.Trees.GetIndexBytes())
 	m.updateAdmission()
 	m.advanceSpiller()
-	m.options.Scheduler.RecordInflow(m.inflowBytes, m.replicaInflowBytes)
-	m.inflowBytes, m.replicaInflowBytes = 0, 0
+	m.options.Scheduler.RecordInflow(m.budget.TakeInflow())
 	m.updatePinLimit()
 	m.updateForecast()
-	m.updateIndexFill()
 	m.saveManifestTimes()
 	m.recordTimeForReturnedVoters()
 	m.metrics.update(m)
-	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).needsBandwidth))
+	m.isFlushLate.Store(m.budget.GetUsage().BacklogFill > buffer.MinLateFill || slices.ContainsFunc(m.partitions, (*partition).needsBandwidth))
 	m.advanceCacheWarming()
 	// A canceled job leaves files that no later change of an idle partition would remove.
 	m.hasUnusedFiles = m.hasUnusedFiles || m.host.Now()-m.lastFileRemoval >= m.options.Trees.GetUnopenedFileLifetime()

@@ -68,7 +68,7 @@ func (p *partition) recordManifestTime() {
 // has changed.
 func (m *Manager) saveManifestTimes() {
 	options := &m.options
-	if m.host.Now() < m.nextManifestTimesAt || options.BootClock.ID == 0 || m.writableBytes <= 0 ||
+	if m.host.Now() < m.nextManifestTimesAt || options.BootClock.ID == 0 || m.budget.GetUsage().WritableBytes <= 0 ||
 		options.Settings.Get().Retention == 0 {
 		return
 	}

@@ -79,8 +79,8 @@ func (s *metrics) update(m *Manager) {
 	}
 	s.updateMaintenance(m)
 	s.warmingReplicas.Set(float64(warmingCount))
-	s.bufferedBytes.Set(float64(m.bufferedBytes))
-	s.writableBytes.Set(float64(max(0, m.writableBytes)))
+	s.bufferedBytes.Set(float64(m.budget.GetUsage().BufferedBytes))
+	s.writableBytes.Set(float64(max(0, m.budget.GetUsage().WritableBytes)))
 	s.mismatches.Set(float64(mismatchCount))
 	status := m.GetDiskStatus()
 	secondsUntilFull := math.Inf(1)
@@ -90,7 +90,7 @@ func (s *metrics) update(m *Manager) {
 	s.secondsUntilFull.Set(secondsUntilFull)
 	s.secondsUntilDrained.Set(float64(status.GetSecondsUntilDrained()))
 	s.indexFill.Set(status.IndexFill)
-	s.bufferFill.Set(m.bufferFill)
+	s.bufferFill.Set(m.budget.GetUsage().Fill)
 	s.oldestUnflushed.Set(oldestAge.Seconds())
 }
 

@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/session"
 )
@@ -11,8 +12,6 @@ const (
 	// A flush is spread over flushDutyCycle of the time in which its memtable filled, up to maxPacedFlushTime.
 	flushDutyCycle    = 0.6
 	maxPacedFlushTime = 4 * time.Second
-	// maxPacedFill is the Manager.backlogFill above which the buffer drains at full speed.
-	maxPacedFill = 0.25
 	// A replica that serves downloads index files at downloadRate, for at most maxPacedDownloadTime.
 	downloadRate         = 16 << 20
 	maxPacedDownloadTime = 2 * time.Second
@@ -27,7 +26,9 @@ func (m *Manager) newFlushSchedule(table *session.Memtable) *pacing.Schedule {
 }
 
 // needsFullSpeed is false for a spilled backlog, which waitForLateFlush paces.
-func (m *Manager) needsFullSpeed() bool { return m.backlogFill > maxPacedFill && m.spilledBytes == 0 }
+func (m *Manager) needsFullSpeed() bool {
+	return m.budget.GetUsage().BacklogFill > buffer.MaxPacedFill && m.budget.GetUsage().SpilledBytes == 0
+}
 
 // expediteUrgentUploads ends the pacing of uploads that a caller waits for, or that the buffer needs.
 func (f *flusher) expediteUrgentUploads() {

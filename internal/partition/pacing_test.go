@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/session"
@@ -21,13 +22,13 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 		"retry":          {time.Second, 0, func(*flusher) { time.Sleep(time.Second) }},
 		"waiter":         {time.Second, 0, func(f *flusher) { f.requests = []flushWaiter{{}} }},
 		"split":          {time.Second, 0, func(f *flusher) { f.splitter.requestedAt = 1 }},
-		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.backlogFill = 0.3 }},
+		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.budget = newFilledBudget(0.3) }},
 		"second upload": {time.Second, 600 * time.Millisecond, func(f *flusher) {
 			f.uploader.uploads = append(f.uploader.uploads, f.uploader.uploads[0])
 		}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			manager := &Manager{options: Options{
+			manager := &Manager{budget: newFilledBudget(0), options: Options{
 				Runtime: sched.NewSystemRuntime(), FlushInterval: 10 * time.Second,
 				Settings: clustersettings.NewCurrent(clustersettings.GetDefaults()),
 			}}
@@ -44,4 +45,13 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func newFilledBudget(fill float64) *buffer.Budget {
+	const limit = 4 << 30
+	budget := buffer.NewBudget(buffer.Options{Limit: limit, ResidentLimit: limit, Settings: &clustersettings.Current{}},
+		limit)
+	budget.AddBytes(int64(fill*limit), 0, true)
+	budget.Update(0, 1)
+	return budget
 }

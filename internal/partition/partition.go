@@ -91,16 +91,9 @@ func (p *partition) containsHash(hash uint64) bool {
 	return p.manifest != nil && hash >= p.group.ID() && hash <= p.manifest.LastHash
 }
 
-func (p *partition) addBufferedBytes(size int64) {
+func (p *partition) addBufferedBytes(size, spilledSize int64) {
 	p.bufferedBytes += size
-	p.manager.bufferedBytes += size
-	p.manager.replicaInflowBytes += max(0, size)
-	if p.flusher != nil {
-		p.manager.inflowBytes += max(0, size)
-	}
-	if p.manager.writableBytes > 0 && p.manager.isOverLimit() {
-		p.manager.updateBufferFill() // The leaders learn with the next frame that this follower is full.
-	}
+	p.manager.budget.AddBytes(size, spilledSize, p.flusher != nil)
 }
 
 // Restore implements replication.StateMachine. The state is an encoded manifest.
@@ -131,9 +124,8 @@ func (p *partition) releaseState() {
 		p.warming.cancelStep()
 	}
 	p.replaceTree(nil)
-	p.releaseBacklog()
+	p.addBufferedBytes(-p.bufferedBytes, -p.releaseBacklog())
 	p.lastReleased, p.manifestEntries = nil, nil
-	p.addBufferedBytes(-p.bufferedBytes)
 }
 
 // Close implements replication.StateMachine.
@@ -239,7 +231,7 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 	}
 	p.lastVersion = max(p.lastVersion, active.LastVersion)
 	p.writtenBytes += uint64(len(data))
-	p.addBufferedBytes(active.Size - previousSize)
+	p.addBufferedBytes(active.Size-previousSize, 0)
 	if p.writer != nil {
 		p.writer.completeProposal(index, active.Size-previousSize)
 	}

@@ -81,10 +81,9 @@ func (p *partition) restartOpen() {
 func (p *partition) installTree(manifest *format.Manifest, opened *tree.Tree) {
 	p.releaseSpilledMemtables(manifest.FlushedIndex)
 	for p.memtables[0].SealIndex != 0 && p.memtables[0].SealIndex <= manifest.FlushedIndex {
-		p.addBufferedBytes(-p.memtables[0].Size)
+		p.addBufferedBytes(-p.memtables[0].Size, 0)
 		p.lastReleased = nil
 		if p.flusher != nil {
-			p.manager.drainedBytes += p.memtables[0].Size
 			p.lastReleased = p.memtables[0]
 		}
 		p.memtables = slices.Delete(p.memtables, 0, 1)

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -60,10 +61,10 @@ func (m *Manager) startDueSpill() {
 			oldest = p
 		}
 	}
-	if oldest == nil || oldest.memtables[0].Size > m.writableBytes {
+	if oldest == nil || oldest.memtables[0].Size > m.budget.GetUsage().WritableBytes {
 		return
 	}
-	isUrgent := m.getResidentFill() > urgentSpillFill
+	isUrgent := m.budget.GetUsage().ResidentFill > buffer.UrgentSpillFill
 	if isUrgent || m.host.Now()-oldest.memtables[0].SealedAt >= m.options.SpillDelay {
 		oldest.startSpill(isUrgent)
 	}
@@ -94,7 +95,7 @@ func (p *partition) startSpill(isUrgent bool) {
 		p.backlog.addMemtable(spilledMemtable{summary, sealed.FirstWriteAt, sealed.SealedAt})
 		p.backlog.index = append(slices.Clip(p.backlog.index), table)
 		p.memtables = slices.Delete(p.memtables, 0, 1)
-		m.spilledBytes += sealed.Size
+		p.addBufferedBytes(0, sealed.Size)
 		return true
 	}
 	m.spiller.spill.isRunning = true
@@ -122,7 +123,7 @@ func (m *Manager) startDueMerge() {
 			chosen, inputs = p, planned
 		}
 	}
-	if chosen == nil || 2*inputs.GetSize() > m.writableBytes {
+	if chosen == nil || 2*inputs.GetSize() > m.budget.GetUsage().WritableBytes {
 		return
 	}
 	rate := float64(mergeRatePerTable * len(chosen.backlog.index))
@@ -209,6 +210,6 @@ func (m *Manager) CloseBacklog() {
 // MayApply implements replication.StateMachine. A replay can outrun the spills.
 func (p *partition) MayApply() bool {
 	m := p.manager
-	return !m.spiller.spill.isRunning || m.getResidentFill() <= maxReplayFill || len(p.memtables) <= 1 ||
+	return !m.spiller.spill.isRunning || m.budget.GetUsage().ResidentFill <= buffer.MaxReplayFill || len(p.memtables) <= 1 ||
 		p.group.IsLeading()
 }

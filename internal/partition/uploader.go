@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/session"
@@ -38,7 +38,7 @@ type uploader struct {
 	// uploads is in log order. An upload leaves it when its edit is applied.
 	uploads      []*upload
 	manifestSize manifestSizeCheck
-	limiter      admission.BacklogLimiter
+	limiter      buffer.BacklogLimiter
 	// isLoadDivisible is true if the last sealed memtable had no dominant session.
 	isLoadDivisible bool
 	// isUrgent gives late flushes the node's whole rate. The uploads' tasks read it.

@@ -2,21 +2,18 @@ package partition
 
 import (
 	"context"
-	"errors"
 
-	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // Parallel uploads share a slow store's bandwidth, so they release nothing for long and then much at once.
 // A buffer with little free space cannot bridge that, and a node's share of the bandwidth varies with its number
-// of uploads. While it throttles commits, a node therefore runs one upload per fillPerUpload below
-// singleUploadFill, and from 1 to maxThrottledUploadCount.
+// of uploads. While it throttles commits, a node therefore runs one upload per buffer.FillPerUpload below
+// buffer.SingleUploadFill, and from 1 to maxThrottledUploadCount.
 const (
 	maxThrottledUploadCount = 4
-	singleUploadFill        = 0.9
-	fillPerUpload           = 0.08
 	// uploadSlotCapacity is divisible by each upload count.
 	uploadSlotCapacity = 60
 )
@@ -26,7 +23,7 @@ func getUploadWeight(fill float64, isThrottling bool) int64 {
 	if !isThrottling {
 		return 0
 	}
-	uploadCount := int64((singleUploadFill - fill) / fillPerUpload)
+	uploadCount := int64((buffer.SingleUploadFill - fill) / buffer.FillPerUpload)
 	return uploadSlotCapacity / min(max(1, uploadCount), maxThrottledUploadCount)
 }
 
@@ -55,9 +52,9 @@ func (u *uploader) acquireUploadSlot(previousStored *sched.Future[struct{}], isR
 // measureUpload runs attempt, which uploads size bytes of the buffer, and reports it to the admission.
 func (u *uploader) measureUpload(size int64, attempt func(context.Context) error) error {
 	m := u.partition.manager
-	var measured, limited admission.Upload
+	var measured, limited buffer.Upload
 	m.host.Post(func() {
-		measured, limited = m.admission.StartUpload(m.host.Now(), size), u.limiter.StartUpload(m.host.Now(), size)
+		measured, limited = m.budget.StartUpload(m.host.Now(), size), u.limiter.StartUpload(m.host.Now(), size)
 	})
 	startTime := m.options.Runtime.Elapsed()
 	err := attempt(objstore.WithUploadProgress(u.ctx, func(addedSize, objectSize int) {
@@ -68,11 +65,7 @@ func (u *uploader) measureUpload(size int64, attempt func(context.Context) error
 		if u.ctx.Err() == nil {
 			u.limiter.EndUpload(m.host.Now(), limited, err == nil, u.partition.describeBacklog())
 		}
-		if errors.Is(err, context.Canceled) {
-			m.admission.CancelUpload(m.host.Now(), measured)
-		} else {
-			m.admission.EndUpload(m.host.Now(), measured, err == nil)
-		}
+		m.budget.EndUpload(m.host.Now(), measured, err)
 	})
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
@@ -20,8 +21,6 @@ const (
 	targetEntrySize = 256 << 10
 	// maxProposedBytes bounds the entries that are proposed and not yet committed.
 	maxProposedBytes = 4 << 20
-	// maxDeleteFill leaves deletes a reserve beyond the buffer limit.
-	maxDeleteFill = 1.02
 )
 
 // queuedWrite is a write that has not been evaluated.
@@ -122,9 +121,9 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	p, m := w.partition, w.partition.manager
 	now := p.group.GetCommitTime().UnixMicro()
 	baseTime := p.group.LimitCommitTime(now)
-	buffer := logentry.AppendWritesHeader(m.entryBuffer[:0], baseTime)
+	entry := logentry.AppendWritesHeader(m.entryBuffer[:0], baseTime)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
-	quorumFill := p.group.GetQuorumFill()
+	quorumLevel := p.group.GetQuorumLevel()
 	for offset, write := range queue {
 		if offset%session.PrefetchCount == 0 {
 			p.prefetchWrites(queue[offset:])
@@ -133,29 +132,29 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 			consumedCount++
 			continue
 		}
-		if len(accepted) > 0 && len(buffer)+len(write.Payload) > targetEntrySize {
+		if len(accepted) > 0 && len(entry)+len(write.Payload) > targetEntrySize {
 			break
 		}
 		consumedCount++
 		var r session.Record
-		if !w.acceptWrite(write, now, baseTime, quorumFill, &r) {
+		if !w.acceptWrite(write, now, baseTime, quorumLevel, &r) {
 			continue
 		}
-		buffer = logentry.AppendRecord(buffer, baseTime, &r, write.SessionID, write.Payload)
+		entry = logentry.AppendRecord(entry, baseTime, &r, write.SessionID, write.Payload)
 		accepted = append(accepted, acceptedWrite{write, r.GetDedupRecord()})
 		w.evaluator.AddProposedWrite(write.Request, &r)
 	}
-	m.entryBuffer = buffer
+	m.entryBuffer = entry
 	if len(accepted) > 0 {
-		w.proposals = append(w.proposals, proposal{p.propose(buffer), len(buffer), m.host.Now(), accepted})
-		w.proposedBytes += len(buffer)
+		w.proposals = append(w.proposals, proposal{p.propose(entry), len(entry), m.host.Now(), accepted})
+		w.proposedBytes += len(entry)
 		m.metrics.queueDuration.Observe((m.host.Now() - accepted[0].arrivedAt).Seconds())
 	}
 	return consumedCount
 }
 
 // acceptWrite fills r and returns true. Otherwise it answers write without a change, or starts to load its pages.
-func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumFill float64, r *session.Record) bool {
+func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumLevel buffer.Level, r *session.Record) bool {
 	if uint64(write.SessionHash) > w.lastHash {
 		w.refuse(write, w.partition.manager.newNotLeaderError(uint64(write.SessionHash)))
 		return false
@@ -165,7 +164,7 @@ func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumFil
 			"partition %016x has no second clock in contact to check the time of commit_id", w.partition.group.ID()))
 		return false
 	}
-	w.committed.pages, w.committed.quorumFill = write.pages, quorumFill
+	w.committed.pages, w.committed.quorumLevel = write.pages, quorumLevel
 	result := w.evaluator.EvaluateWrite(write.Request, now, commitTime, r)
 	switch {
 	case result.Refusal != nil:
@@ -219,7 +218,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 		bufferedSize -= getAdmissionSize(write.Write)
 		m.respond(write.sink, responses[offset].FillResponse(write.RequestID, write.IsDelete, write.outcome))
 	}
-	m.admission.ChargeOverhead(bufferedSize)
+	m.budget.ChargeOverhead(bufferedSize)
 	w.partition.flusher.uploader.limiter.ChargeBytes(bufferedSize)
 	m.metrics.writes.Add(float64(len(completed.writes)))
 	latency := m.host.Now() - completed.proposedAt

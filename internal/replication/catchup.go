@@ -6,17 +6,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-const (
-	// maxCatchUpTime is when a paced follower has been offered the whole log.
-	maxCatchUpTime = 20 * time.Second
-	// maxCatchUpFill is MaxFollowerFill for a lagging follower. The difference leaves space for the last appends
-	// of several leaders, which are far larger than those to a current follower.
-	maxCatchUpFill = 1
-)
+// maxCatchUpTime is when a paced follower has been offered the whole log.
+const maxCatchUpTime = 20 * time.Second
 
 // catchUpWindow limits the delayed appends of all groups to one node, in each timeouts.TickInterval, to half of the
 // free space that the node has reported, as other leaders send too. Its next report would come too late to stop them.
@@ -29,7 +25,7 @@ type catchUpWindow struct {
 // interval always may, because it can be the one that releases the buffer.
 func (w *catchUpWindow) reserveSpace(now time.Duration, reportedFill, fill float64) bool {
 	if now >= w.endTime {
-		*w = catchUpWindow{endTime: now + timeouts.TickInterval, freeFill: (maxCatchUpFill - reportedFill) / 2}
+		*w = catchUpWindow{endTime: now + timeouts.TickInterval, freeFill: (buffer.FullFill - reportedFill) / 2}
 	} else if w.freeFill < fill {
 		return false
 	}
@@ -130,7 +126,7 @@ func (t *followerTracker) reserveFollowerSpace(p *peer, size int) bool {
 	if bufferLimit == 0 {
 		return true
 	}
-	return p.catchUpWindow.reserveSpace(t.host.Now(), p.bufferFill, float64(size)/float64(bufferLimit))
+	return p.catchUpWindow.reserveSpace(t.host.Now(), p.bufferLevel.Fill, float64(size)/float64(bufferLimit))
 }
 
 // updatePacedFollowers runs on each tick. hasQuorum says that the current followers suffice. No quorum

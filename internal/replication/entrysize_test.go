@@ -6,6 +6,7 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -22,8 +23,7 @@ func (r *frameSizeRecorder) Send(_ transport.Channel, _ string, message transpor
 
 type emptyApplication struct{ Application }
 
-func (emptyApplication) IsIndexFull() bool      { return false }
-func (emptyApplication) GetBufferFill() float64 { return 0 }
+func (emptyApplication) GetBufferUsage() buffer.Usage { return buffer.Usage{} }
 
 func TestLargestSnapshotsOfSeveralGroupsFitTheTransport(t *testing.T) {
 	runtime, network := sched.NewSystemRuntime(), &frameSizeRecorder{}

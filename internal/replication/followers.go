@@ -9,15 +9,11 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 )
 
-const (
-	// lagTicks is the age, in ticks, of the commit index that a current follower has reached.
-	lagTicks = 3
-	// MaxFollowerFill is the buffer fill above which a follower gets no entries while the quorum does
-	// not need it. A snapshot later empties its buffer.
-	MaxFollowerFill = 1.03
-)
+// lagTicks is the age, in ticks, of the commit index that a current follower has reached.
+const lagTicks = 3
 
 // followerTracker knows which followers are current, and decides which appends they get, and when.
 type followerTracker struct {
@@ -146,8 +142,8 @@ func (t *followerTracker) updateWithheldFollowers() {
 			continue
 		}
 		f.isWithheld = false
-		fill := t.host.getMemberPeer(member).bufferFill
-		if fill > MaxFollowerFill || fill > maxCatchUpFill && !f.isCurrent {
+		level := t.host.getMemberPeer(member).bufferLevel
+		if level.ExceedsFill(buffer.MaxFollowerFill) || level.ExceedsFill(buffer.FullFill) && !f.isCurrent {
 			fullMembers = append(fullMembers, member)
 		}
 	}
@@ -177,12 +173,12 @@ func (t *followerTracker) queryUnreadyFollowers() {
 	}
 }
 
-// setPeerFill withholds entries as soon as p is full, instead of at the next tick.
-func (h *Host) setPeerFill(p *peer, fill float64) {
-	hasBecomeFull := p.bufferFill <= MaxFollowerFill && fill > MaxFollowerFill ||
-		p.bufferFill <= maxCatchUpFill && fill > maxCatchUpFill
-	p.bufferFill = fill
-	if !hasBecomeFull {
+// setPeerLevel withholds entries as soon as p is full, instead of at the next tick.
+func (h *Host) setPeerLevel(p *peer, level buffer.Level) {
+	previous := p.bufferLevel
+	p.bufferLevel = level
+	hasPassed := func(fill float64) bool { return level.ExceedsFill(fill) && !previous.ExceedsFill(fill) }
+	if !hasPassed(buffer.FullFill) && !hasPassed(buffer.MaxFollowerFill) {
 		return
 	}
 	for _, group := range h.sortedGroups {
@@ -192,25 +188,24 @@ func (h *Host) setPeerFill(p *peer, fill float64) {
 	}
 }
 
-// GetQuorumFill returns the buffer fill of the fullest follower that this leader's quorum needs.
-func (g *Group) GetQuorumFill() float64 {
-	var buffer [4]float64
-	fills := buffer[:0]
+// GetQuorumLevel returns the buffer level of the fullest follower that this leader's quorum needs.
+func (g *Group) GetQuorumLevel() buffer.Level {
+	levels := make([]buffer.Level, 0, 4)
 	for _, member := range g.membership.Members {
 		if member.ReplicaId != g.replicaID && !member.IsLearner {
 			if p := g.host.getMemberPeer(member); p.isLive(g.host.now) {
-				fills = append(fills, p.bufferFill)
+				levels = append(levels, p.bufferLevel)
 			}
 		}
 	}
-	if len(fills) == 0 {
-		return 0
+	if len(levels) == 0 {
+		return buffer.Level{}
 	}
-	slices.Sort(fills)
-	return fills[min(len(fills), g.GetVoterCount()/2)-1]
+	slices.SortFunc(levels, buffer.Level.Compare)
+	return levels[min(len(levels), g.GetVoterCount()/2)-1]
 }
 
-// HasVoterWithFullIndex reports whether another voter that is in contact has reported Application.IsIndexFull.
+// HasVoterWithFullIndex reports whether another voter that is in contact has reported buffer.Usage.IsIndexFull.
 func (g *Group) HasVoterWithFullIndex() bool {
 	for _, member := range g.membership.Members {
 		if member.ReplicaId != g.replicaID && !member.IsLearner {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
@@ -38,7 +39,7 @@ func (g *Group) canConfirmReads() bool { return g.isLeading || g.blockage.hasCom
 
 // isFull is also true if the buffer has space, but less than one append needs.
 func (p *peer) isFull() bool {
-	return p.bufferFill > maxCatchUpFill || p.health.impairments&ImpairedLog != 0
+	return p.bufferLevel.ExceedsFill(buffer.FullFill) || p.health.impairments&ImpairedLog != 0
 }
 
 // inspectFullVoters returns the nodes of the full voters that lack the end of a leader's log, unless the other voters

@@ -22,6 +22,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -39,10 +40,7 @@ const (
 // Application connects the host to the state machines. Its methods run on the event loop.
 type Application interface {
 	NewStateMachine(group *Group) StateMachine
-	// GetBufferFill returns the used fraction of the node's buffer.
-	GetBufferFill() float64
-	// IsIndexFull reports whether the node's index of flushed data has reached its limit.
-	IsIndexFull() bool
+	GetBufferUsage() buffer.Usage
 	// StartIteration and FinishIteration run before and after the groups in each iteration.
 	StartIteration()
 	FinishIteration()

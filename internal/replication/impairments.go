@@ -5,6 +5,7 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 )
 
 // Impairments is the set of what a node cannot do although it replicates. A leader hands over to a voter with a proper
@@ -30,9 +31,6 @@ const (
 	diskHandoverDelay  = 500 * time.Millisecond
 	storeHandoverDelay = 15 * time.Second
 )
-
-// maxHandoverFill is the buffer fill below which a voter can replace one with ImpairedLog in a quorum.
-const maxHandoverFill = 0.8
 
 // peerHealth compares the impairments of a peer with those of this node.
 type peerHealth struct {
@@ -97,5 +95,5 @@ func (r *reconfigurer) isPreferred(member *rpb.Member) bool {
 // too, and its election would take space from the reserves.
 func (r *reconfigurer) hasSpaceForCommits(member *rpb.Member) bool {
 	return member.ReplicaId != r.replicaID && r.followers.isCurrent(member) &&
-		r.host.getMemberPeer(member).bufferFill < maxHandoverFill
+		!r.host.getMemberPeer(member).bufferLevel.ExceedsFill(buffer.MaxHandoverFill)
 }

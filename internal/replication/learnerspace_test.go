@@ -1,18 +1,22 @@
 package replication
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/node/buffer"
+)
 
 func TestLearnerIsPacedAndWithheldWhileTheQuorumNeedsAFullVoter(t *testing.T) {
 	f, followers := newLeaderTracker(t)
 	followers.getFollower(2).isCurrent = false
-	f.peers[3].bufferFill = MaxFollowerFill + 0.01
+	f.peers[3].bufferLevel.Fill = buffer.MaxFollowerFill + 0.01
 	f.addMember(4).IsLearner = true
 	followers.getFollower(4).isReplicating = true
 	followers.updateWithheldFollowers()
 	if !followers.throttleAppend(newAppend(4, 1, 1)) {
 		t.Error("an append to the lagging learner is not paced")
 	}
-	f.peers[4].bufferFill = MaxFollowerFill + 0.01
+	f.peers[4].bufferLevel.Fill = buffer.MaxFollowerFill + 0.01
 	followers.updateWithheldFollowers()
 	if !followers.shouldDrop(newAppend(4, 2, 1)) {
 		t.Error("the full learner gets entries")

@@ -8,6 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 )
 
 const (
@@ -44,7 +45,7 @@ type peer struct {
 	// liveUntil is when the peer's silence ends the contact.
 	liveUntil           time.Duration
 	isConnected, isIdle bool
-	bufferFill          float64
+	bufferLevel         buffer.Level
 	refusesLeadership   bool
 	isIndexFull         bool
 	// wallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
@@ -150,8 +151,8 @@ func (h *Host) sendFrame(p *peer) {
 	frame := p.frame
 	p.frame, p.frameEntryBytes, p.lastSend = nil, 0, h.now
 	h.fillFrameHeader(p, frame)
-	frame.BufferFill = float32(h.application.GetBufferFill())
-	frame.IsIndexFull = h.application.IsIndexFull()
+	usage := h.application.GetBufferUsage()
+	frame.BufferFill, frame.IsIndexFull = buffer.EncodeLevel(usage.Level), usage.IsIndexFull()
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
 	frame.Impairments = uint32(h.impairments)
 	h.announceKeepalives(p, frame)
@@ -289,7 +290,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	p.isConnected, p.isIdle, p.liveUntil = true, frame.IsIdle, h.now+getSilenceTimeout(frame.IsIdle || h.IsIdle())
 	p.keepalives.recordFrame(h.now, frame)
 	p.roundTrips.recordFrame(h.now, frame)
-	h.setPeerFill(p, float64(frame.BufferFill))
+	h.setPeerLevel(p, buffer.DecodeLevel(frame.BufferFill))
 	p.isIndexFull, p.health.impairments = frame.IsIndexFull, Impairments(frame.Impairments)
 	p.refusesLeadership, p.wallTime = frame.RefusesLeadership, frame.WallTime
 	if frame.IsDegraded {

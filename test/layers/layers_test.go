@@ -18,6 +18,7 @@ var layers = [][]string{
 	{"proto"},
 	{"platform", "network", "admission", "gen", "keyspace"},
 	{"api", "raftlog", "objstore"},
+	{"node/buffer"},
 	{"replication", "storage", "security", "client"},
 	{"session"},
 	{"partition", "server", "transfer", "devtools", "node/rollback"},
@@ -28,11 +29,14 @@ var layers = [][]string{
 
 // getLayer returns the directory of a package, and the index of that in layers or -1.
 func getLayer(packagePath string) (directory string, index int) {
-	directory, _, _ = strings.Cut(strings.TrimPrefix(packagePath, "internal/"), "/")
-	if packagePath == "internal/node/rollback" {
-		directory = "node/rollback"
+	// The longest listed prefix counts, so the node-wide state under node/ can be below its users.
+	for directory = strings.TrimPrefix(packagePath, "internal/"); directory != "."; directory = path.Dir(directory) {
+		index = slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, directory) })
+		if index >= 0 {
+			return directory, index
+		}
 	}
-	return directory, slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, directory) })
+	return packagePath, -1
 }
 
 // readImports returns the module's own imports by package, without those of tests. It parses the files

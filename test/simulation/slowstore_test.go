@@ -76,7 +76,8 @@ func (l *steadyLoad) runSecond() int {
 		}
 		l.sleep(time.Second * loadCommitsPerStep / loadCommitRate)
 		for index, m := range l.machines {
-			l.highestFills[index] = max(l.highestFills[index], m.node.Backend().(*partition.Manager).GetBufferFill())
+			l.highestFills[index] = max(l.highestFills[index],
+				m.node.Backend().(*partition.Manager).GetBufferUsage().Fill)
 		}
 	}
 	return l.acknowledgedCount

@@ -7,6 +7,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -61,7 +62,7 @@ func IsSplittable(group *Group) bool { return group.LastHash-group.FirstHash >= 
 
 // HasImpairedDisk reports whether the sender of report has a failing disk or a full buffer.
 func HasImpairedDisk(report *controllerpb.NodeReport) bool {
-	return report.GetProcess().GetDiskError() != "" || report.GetBufferFill() >= 1
+	return report.GetProcess().GetDiskError() != "" || report.GetBufferFill() >= buffer.FullFill
 }
 
 // GetLayout returns the layout of the targets. Its node and partition indexes are those of Nodes

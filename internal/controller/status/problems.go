@@ -9,15 +9,12 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/objstore"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
-	// highBufferFill is the buffer fill from which commits are about to be limited.
-	highBufferFill = 0.7
-	// highIndexFill leaves a steadily growing index as much time until commits are refused as it has had.
-	highIndexFill = 0.5
 	// flushAllowance is how long an upload may take before the backlog is a problem.
 	flushAllowance = 30 * time.Second
 
@@ -121,9 +118,9 @@ func findProblems(input Input, status *pb.ClusterStatus) findings {
 			found.addSubject("node_dead", node.NodeId, "%s", node.Address)
 		case node.State == NodeUnreachable:
 			found.addSubject("node_unreachable", node.NodeId, "%s", node.Address)
-		case node.BufferFill >= highBufferFill:
+		case node.BufferFill >= buffer.HighFill:
 			found.addSubject("buffer_full", node.NodeId, "%s (%.0f%%)", node.Address, 100*node.BufferFill)
-		case node.Disk.GetIndexFill() >= highIndexFill:
+		case node.Disk.GetIndexFill() >= buffer.HighIndexFill:
 			found.addSubject("index_large", node.NodeId, "%s (%.0f%%)", node.Address, 100*node.Disk.IndexFill)
 		}
 	}

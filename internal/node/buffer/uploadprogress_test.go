@@ -1,4 +1,4 @@
-package admission
+package buffer
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 
 func TestFullBufferAdmitsRateOfUnfinishedUploads(t *testing.T) {
 	const limit, storeRate, commitSize, step = 1024 * mebibyte, 4 * mebibyte, mebibyte / 8, 10 * time.Millisecond
-	controller, fill := NewController(limit), StalledFill
+	controller, fill := newAdmissionController(limit), stalledFill
 	// The store receives bytes from second 2 to second 8, and no upload ends.
 	var admittedSizes [12]float64
 	for now := step; now < 12*time.Second; now += step {

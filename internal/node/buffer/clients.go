@@ -1,4 +1,4 @@
-package admission
+package buffer
 
 const clientSlotBits = 8
 

@@ -1,4 +1,4 @@
-package admission
+package buffer
 
 import (
 	"fmt"
@@ -17,7 +17,7 @@ const (
 // simulation is a buffer whose partitions upload objects of up to 64 MiB in parallel, sharing
 // drainRate unevenly. An object is released when its upload ends.
 type simulation struct {
-	controller *Controller
+	controller *admissionController
 	random     *rand.Rand
 	limit      int64
 	drainRate  float64
@@ -38,7 +38,7 @@ type simulatedPartition struct {
 
 func newSimulation(limit int64, partitionCount int, drainRate float64, seed uint64) *simulation {
 	return &simulation{
-		controller: NewController(limit), random: rand.New(rand.NewPCG(seed, 0)), limit: limit,
+		controller: newAdmissionController(limit), random: rand.New(rand.NewPCG(seed, 0)), limit: limit,
 		drainRate: drainRate, partitions: make([]simulatedPartition, partitionCount),
 	}
 }
@@ -262,7 +262,7 @@ func TestSessionAndQuorumLimits(t *testing.T) {
 		{"follower almost full", 100, 0, 0.9, true},
 		{"follower full", 100, 0, 1, false},
 	} {
-		_, ok := NewController(4000).Admit(0, test.size, test.sessionBytes, 1, test.quorumFill)
+		_, ok := newAdmissionController(4000).Admit(0, test.size, test.sessionBytes, 1, test.quorumFill)
 		if ok != test.expected {
 			t.Errorf("%s: ok = %v, expected %v", test.name, ok, test.expected)
 		}
@@ -301,7 +301,7 @@ func TestLateUploadLowersTheRateWhileOtherPartitionsDrain(t *testing.T) {
 }
 
 func TestRateFollowsMovedLeadershipsAtOnce(t *testing.T) {
-	c := NewController(1024 * mebibyte)
+	c := newAdmissionController(1024 * mebibyte)
 	c.SetLedShare(0, 0.25)
 	c.EndUpload(time.Second, c.StartUpload(0, 10*mebibyte), true)
 	c.CancelUpload(time.Second, c.StartUpload(time.Second, 10*mebibyte))

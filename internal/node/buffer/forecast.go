@@ -1,19 +1,15 @@
-package partition
+package buffer
 
 import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/qcommit/qcommit/internal/admission"
-	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // The forecast uses the growth of the buffer over the last forecastSampleCount samples.
 const (
 	forecastInterval    = 2 * time.Second
 	forecastSampleCount = 16
-	forecastStartDelay  = 20 * time.Second
 )
 
 type bufferSample struct {
@@ -60,25 +56,9 @@ func (f *bufferForecast) predictSeconds(limit int64) (untilFull, untilDrained *i
 	const minDiskRatio = 0.25
 	usedBytes, addedBytes := f.lowest.writableBytes-last.writableBytes, last.bufferedBytes-f.lowest.bufferedBytes
 	diskRatio := min(max(float64(usedBytes)/float64(max(1, addedBytes)), minDiskRatio), 1)
-	// The fill reaches StalledFill when the writable bytes have fallen to reserveRatio of the buffered ones.
-	const reserveRatio = 1/admission.StalledFill - 1
+	// The fill reaches stalledFill when the writable bytes have fallen to reserveRatio of the buffered ones.
+	const reserveRatio = 1/stalledFill - 1
 	diskRoom := (float64(last.writableBytes) - reserveRatio*buffered) / (diskRatio + reserveRatio)
-	room := min(diskRoom, admission.StalledFill*float64(limit)-buffered)
+	room := min(diskRoom, stalledFill*float64(limit)-buffered)
 	return new(int64(min(max(0, room)/growthRate, math.MaxInt32))), nil
-}
-
-func (m *Manager) updateForecast() {
-	hasBacklog := slices.ContainsFunc(m.partitions, func(p *partition) bool {
-		return len(p.backlog.memtables) > 0 || p.hasLateWrite()
-	})
-	// The replay after a start would look like growth.
-	hasStarted := m.host.Now()-m.startedAt > forecastStartDelay
-	m.forecast.addSample(bufferSample{m.host.Now(), m.bufferedBytes, m.writableBytes}, hasBacklog && hasStarted)
-}
-
-// GetDiskStatus describes the buffer and the index.
-func (m *Manager) GetDiskStatus() *pb.DiskStatus {
-	status := &pb.DiskStatus{IndexFill: m.indexFill}
-	status.SecondsUntilFull, status.SecondsUntilDrained = m.forecast.predictSeconds(m.getBufferLimit())
-	return status
 }

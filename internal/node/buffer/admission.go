@@ -1,9 +1,4 @@
-// Package admission decides which commits enter a node's buffer.
-//
-// Below half of the limit every commit is admitted. Above it a token bucket admits about the measured
-// drain rate, and at the limit nothing. The buffer drains in large releases, so the rate depends on
-// the recent peak of the fill and not on its current value. journal/admission.md has the measurements.
-package admission
+package buffer
 
 import (
 	"math"
@@ -11,18 +6,9 @@ import (
 )
 
 const (
-	// Throttling starts when the peak fill passes throttleFill and ends when it falls below
-	// unthrottleFill. A commit that finds less than nearlyEmptyFill is never throttled.
-	throttleFill    = 0.5
-	unthrottleFill  = 0.3
-	nearlyEmptyFill = 0.1
-	// The rate equals the drain rate at a peak of targetFill, and differs by rateSlope per unit of fill.
-	targetFill = 0.6
-	rateSlope  = 0.35
-	// While nothing drains, commits stop at StalledFill. The rest bridges the first releases afterwards.
-	StalledFill = 0.96
+	// The rate differs from the drain rate by rateSlope per unit of fill above or below targetFill.
+	rateSlope = 0.35
 	// From bridgeFill on, the rate of unfinished uploads replaces an unknown drain rate after minProgressDuration.
-	bridgeFill          = 0.9
 	minProgressDuration = 400 * time.Millisecond
 	// Below targetFill the rate applies only after startDelay. Meanwhile the other nodes pass throttleFill
 	// too, which they might not once the fill has stopped rising.
@@ -51,8 +37,12 @@ const (
 	heavyClientMargin = 0.01
 )
 
-// Controller is the admission state of one node. It is not safe for concurrent use.
-type Controller struct {
+// admissionController decides which commits enter a node's buffer. It is not safe for concurrent use.
+//
+// Below half of the limit every commit is admitted. Above it a token bucket admits about the measured
+// drain rate, and at the limit nothing. The buffer drains in large releases, so the rate depends on
+// the recent peak of the fill and not on its current value. journal/admission.md has the measurements.
+type admissionController struct {
 	limit    float64
 	fill     float64 // as last reported, plus the commits admitted since
 	peak     peakTracker
@@ -68,17 +58,17 @@ type Controller struct {
 	tokenBucket
 }
 
-// NewController returns the Controller of an empty buffer of limitBytes, which must be positive.
-func NewController(limitBytes int64) *Controller {
-	return &Controller{limit: float64(limitBytes)}
+// newAdmissionController returns the admissionController of an empty buffer of limitBytes, which must be positive.
+func newAdmissionController(limitBytes int64) *admissionController {
+	return &admissionController{limit: float64(limitBytes)}
 }
 
 // SetLimit changes the limit, which must stay positive.
-func (c *Controller) SetLimit(limitBytes int64) { c.limit = float64(limitBytes) }
+func (c *admissionController) SetLimit(limitBytes int64) { c.limit = float64(limitBytes) }
 
 // Update reports the buffer's fill, where 1 is the limit, and the cumulative bytes released by the
 // partitions that this node leads. The owner calls it every 100 ms and after each release.
-func (c *Controller) Update(now time.Duration, fill float64, drainedBytes int64) {
+func (c *admissionController) Update(now time.Duration, fill float64, drainedBytes int64) {
 	c.refillTokens(now)
 	releasedBytes := max(0, drainedBytes-c.drainedBytes)
 	c.drainedBytes = drainedBytes
@@ -92,7 +82,7 @@ func (c *Controller) Update(now time.Duration, fill float64, drainedBytes int64)
 }
 
 // SetLedShare reports the fraction of the cluster's sessions that this node leads.
-func (c *Controller) SetLedShare(now time.Duration, share float64) {
+func (c *admissionController) SetLedShare(now time.Duration, share float64) {
 	if share > 0 && share != c.drain.ledShare {
 		c.refillTokens(now)
 		c.drain.changeLedShare(now, share)
@@ -100,32 +90,32 @@ func (c *Controller) SetLedShare(now time.Duration, share float64) {
 }
 
 // CancelUpload replaces EndUpload after the end of a leadership, which says nothing about the store.
-func (c *Controller) CancelUpload(now time.Duration, upload Upload) {
+func (c *admissionController) CancelUpload(now time.Duration, upload Upload) {
 	c.refillTokens(now)
 	c.drain.removeUpload(now, upload)
 }
 
 // IsThrottling reports whether the token bucket is in use.
-func (c *Controller) IsThrottling() bool { return c.isThrottling }
+func (c *admissionController) IsThrottling() bool { return c.isThrottling }
 
 // IsLightClient reports whether the client with clientKey holds so little of the buffer that it is served first.
-func (c *Controller) IsLightClient(clientKey uint64) bool {
+func (c *admissionController) IsLightClient(clientKey uint64) bool {
 	return c.clients.isLight(c.clients.getBytes(clientKey))
 }
 
 // StartUpload reports the start of an attempt to upload size bytes of the buffer. EndUpload must follow.
-func (c *Controller) StartUpload(now time.Duration, size int64) Upload {
+func (c *admissionController) StartUpload(now time.Duration, size int64) Upload {
 	return c.drain.startUpload(now, size)
 }
 
 // AddProgress reports that the store has received size more bytes of the unfinished uploads.
-func (c *Controller) AddProgress(now time.Duration, size float64) {
+func (c *admissionController) AddProgress(now time.Duration, size float64) {
 	c.refillTokens(now)
 	c.progress.addBytes(now, size)
 }
 
 // getDrainRate lets a full buffer admit commits as soon as the store returns, instead of after a whole upload.
-func (c *Controller) getDrainRate(now time.Duration) (rate float64, isKnown bool) {
+func (c *admissionController) getDrainRate(now time.Duration) (rate float64, isKnown bool) {
 	if rate, isKnown = c.drain.getRate(now); isKnown || c.peak.getPeak() < bridgeFill {
 		return rate, isKnown
 	}
@@ -133,27 +123,27 @@ func (c *Controller) getDrainRate(now time.Duration) (rate float64, isKnown bool
 }
 
 // EndUpload reports the result of upload.
-func (c *Controller) EndUpload(now time.Duration, upload Upload, isStored bool) {
+func (c *admissionController) EndUpload(now time.Duration, upload Upload, isStored bool) {
 	c.refillTokens(now)
 	c.drain.endUpload(now, upload, isStored)
 }
 
 // ChargeOverhead charges the bytes that admitted commits take beyond the size that Admit was given.
-func (c *Controller) ChargeOverhead(size int64) {
+func (c *admissionController) ChargeOverhead(size int64) {
 	if c.fill >= nearlyEmptyFill {
 		c.tokens -= float64(size)
 	}
 }
 
 // getMaxFill returns the fill at which nothing is admitted.
-func (c *Controller) getMaxFill(now time.Duration) float64 {
+func (c *admissionController) getMaxFill(now time.Duration) float64 {
 	if now < c.drain.stallTime {
 		return 1 // The commit path needs no division.
 	}
 	if _, isDraining := c.getDrainRate(now); isDraining {
 		return 1
 	}
-	return StalledFill
+	return stalledFill
 }
 
 // Admit charges a commit of size bytes, or returns how long to wait before another attempt.
@@ -162,7 +152,7 @@ func (c *Controller) getMaxFill(now time.Duration) float64 {
 //
 // The decision does not depend on size, except for the session's share, so a large commit is not
 // starved by small ones. The buffer can exceed its limit by one commit.
-func (c *Controller) Admit(
+func (c *admissionController) Admit(
 	now time.Duration, size, sessionBytes int64, clientKey uint64, quorumFill float64,
 ) (retryAfter time.Duration, ok bool) {
 	c.peak.addFill(max(c.fill, quorumFill))
@@ -186,14 +176,14 @@ func (c *Controller) Admit(
 }
 
 // refillTokens returns the current rate.
-func (c *Controller) refillTokens(now time.Duration) float64 {
+func (c *admissionController) refillTokens(now time.Duration) float64 {
 	rate := c.updateRate(now)
 	c.addTokens(now, rate)
 	return rate
 }
 
 // updateRate starts or ends throttling, and returns bytes per second.
-func (c *Controller) updateRate(now time.Duration) float64 {
+func (c *admissionController) updateRate(now time.Duration) float64 {
 	peak := min(c.peak.getPeak(), 1)
 	if !c.isThrottling {
 		c.throttleTime = now
