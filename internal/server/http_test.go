@@ -155,6 +155,19 @@ func TestHTTPRefusesWebPages(t *testing.T) {
 	f.request("GET", "/debug/pprof/", nil).expect(t, 200, "goroutine")
 }
 
+// HAProxy's health check is such a request.
+func TestHTTPAcceptsProbeWithoutHost(t *testing.T) {
+	f := startFixture(t, Options{})
+	connection, err := net.Dial("tcp", strings.TrimPrefix(f.httpURL, "http://"))
+	requireNoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, "GET /readyz HTTP/1.0\r\n\r\n")
+	requireNoError(t, err)
+	if response, err := io.ReadAll(connection); !strings.HasPrefix(string(response), "HTTP/1.0 200") {
+		t.Errorf("the response is %q with the error %v; expected status 200", response, err)
+	}
+}
+
 func TestHTTPStatusEndpoints(t *testing.T) {
 	f := startFixture(t, Options{
 		GetReadiness: func() error { return errors.New("no leader") },

@@ -53,10 +53,10 @@ func (s *Server) authorizeHTTP(request *http.Request, access httpAccess) (*secur
 // refuseWebPages refuses a request that a browser sent for another site.
 func (s *Server) refuseWebPages(request *http.Request) *pb.Error {
 	// After DNS rebinding a page is same-origin with the node, but its Host is the page's own name.
-	// With TLS the handshake fails instead.
+	// With TLS the handshake fails instead. A browser always sends Host, but a load balancer's probe may not.
 	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
 	if s.options.Security == nil && localAddress != nil && security.IsLoopback(localAddress.String()) &&
-		!security.IsLoopback(request.Host) {
+		request.Host != "" && !security.IsLoopback(request.Host) {
 		return newPermissionError("Host is %.200q; on loopback without credentials it must be localhost or a "+
 			"loopback IP address", request.Host)
 	}
