@@ -55,7 +55,8 @@ func (h *Health) GetReadError() string {
 // such an object in the bucket, also after versioning was suspended.
 func (h *Health) HasVersioning() bool { return h.hasVersioning.Load() }
 
-// recordVersionID takes the x-amz-version-id header, which needs no permission to read the bucket's settings.
+// recordVersionID takes the x-amz-version-id header of a GET, which needs no permission to read the bucket's settings.
+// That of a PUT proves nothing, because Cloudflare R2 is reported to send it without versioning.
 func (h *Health) recordVersionID(versionID string) {
 	if versionID != "" && versionID != "null" {
 		h.hasVersioning.Store(true)

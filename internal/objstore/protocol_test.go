@@ -142,3 +142,21 @@ func TestUploadWithWrongConfirmedChecksumIsRetried(t *testing.T) {
 		t.Errorf("got %d requests, expected 2", requestCount.Load())
 	}
 }
+
+func TestOnlyTheVersionIDOfAGetShowsVersioning(t *testing.T) {
+	for method, expected := range map[string]bool{http.MethodPut: false, http.MethodGet: true} {
+		health := new(objstore.Health)
+		store, _ := openMockStore(t, objstore.Options{Health: health},
+			func(_ int64, writer http.ResponseWriter, request *http.Request) {
+				if request.Method == method {
+					writer.Header().Set("X-Amz-Version-Id", "version-1")
+				}
+			})
+		putError := store.Put(t.Context(), "key", []byte("value"))
+		_, getError := store.Get(t.Context(), "key", 0, objstore.WholeObject)
+		if err := errors.Join(putError, getError); err != nil || health.HasVersioning() != expected {
+			t.Errorf("%s: HasVersioning = %t with the error %v; expected %t",
+				method, health.HasVersioning(), err, expected)
+		}
+	}
+}

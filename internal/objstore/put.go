@@ -78,11 +78,7 @@ func (u *upload) sendRequest(current *attempt, input *s3.PutObjectInput) (*s3.Pu
 	if len(u.data) > 0 {
 		input.Body = current.newBodyReader(bytes.NewReader(u.data))
 	}
-	output, err := u.store.client.PutObject(current.ctx, input, useUnsignedPayload)
-	if err == nil {
-		u.store.health.recordVersionID(aws.ToString(output.VersionId))
-	}
-	return output, err
+	return u.store.client.PutObject(current.ctx, input, useUnsignedPayload)
 }
 
 func (u *upload) sendWithCRC32C(current *attempt) error {
