@@ -73,6 +73,7 @@ func TestDevResumesAndBenchVerifies(t *testing.T) {
 		}
 	}
 	first, stop := startDev(t, directory)
+	requireSubstring(t, strings.Join(first.Nodes[0].Command, " "), "--allow-tmpfs")
 	for _, workload := range bench.GetWorkloadNames() {
 		runBench(first, workload)
 	}

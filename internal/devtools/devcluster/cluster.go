@@ -367,7 +367,8 @@ func (c *Cluster) Describe() Description {
 	for _, node := range c.Nodes {
 		description.Nodes = append(description.Nodes, NodeDescription{
 			NodeAddresses: node.NodeAddresses, PID: node.PID(), DataDirectory: node.DataDirectory,
-			Command: node.command,
+			// The caller's shell lacks the environment in which Start has set this flag.
+			Command: OverrideFlags(node.command, "--allow-tmpfs"),
 		})
 	}
 	return description
