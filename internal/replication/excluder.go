@@ -74,18 +74,16 @@ func decodeExclusionRecord(record *rpb.ExclusionRecord) rejoin.ExclusionRecord[u
 
 // getOtherVoters returns nil unless membership has exactly three voters, among them replicaID.
 func getOtherVoters(membership *rpb.Membership, replicaID uint64) (first, second *rpb.Member) {
-	voterCount, isVoter := 0, false
+	voterCount := 0
 	for _, member := range membership.Members {
 		if member.IsLearner {
 			continue
 		}
-		if voterCount++; member.ReplicaId == replicaID {
-			isVoter = true
-		} else {
+		if voterCount++; member.ReplicaId != replicaID {
 			first, second = second, member
 		}
 	}
-	if voterCount != 3 || !isVoter || isJoint(membership) {
+	if voterCount != 3 || !isVoter(membership, replicaID) || isJoint(membership) {
 		return nil, nil
 	}
 	return first, second

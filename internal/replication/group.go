@@ -49,6 +49,7 @@ type Group struct {
 	rejoinCheck            RejoinCheck
 	excluder               excluder
 	suspension             suspensionAnswers
+	promotions             pendingVoters
 	unverifiedQuorumStarts unverifiedQuorumStarts
 	barriers               barriers
 	logLoader              logLoader
@@ -105,6 +106,7 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 		metadata: g.metadata, check: &g.rejoinCheck,
 	}
 	g.excluder.resumeExclusion()
+	g.promotions = pendingVoters{replicaState: &g.replicaState, log: log, metadata: g.metadata}
 	g.logLoader = logLoader{replicaState: &g.replicaState, group: g, buffer: g.machine}
 	g.resetLeaderState()
 	snapshot, err := log.Snapshot()

@@ -147,6 +147,7 @@ func (g *Group) appendToLog(message *raftpb.Message) {
 		g.logger.Info("installed a snapshot", "index", g.checkpointIndex)
 	}
 	entries := message.GetEntries()
+	g.failOnError(g.promotions.recordEntries(entries))
 	g.log.Append(hardState, entries)
 	if len(entries) > 0 {
 		g.host.sampleSyncIfDue()

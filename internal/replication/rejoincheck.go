@@ -2,11 +2,13 @@ package replication
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -36,6 +38,8 @@ type RejoinCheck struct {
 	closedAt  time.Duration
 	startWait startWait
 	reports   map[uint64]voterReport // by replica ID
+	// reportMembership is the known membership to which the reports belong.
+	reportMembership *rpb.Membership
 	// replicaIDs holds, by node ID, the replica in that node's last report, or 0 if it has none.
 	replicaIDs map[uint64]uint64
 	// round increases whenever the reports become outdated.
@@ -46,7 +50,8 @@ type RejoinCheck struct {
 
 type voterReport struct {
 	rejoin.Voter[uint64]
-	receivedAt time.Duration
+	receivedAt    time.Duration
+	pendingVoters []*rpb.Member
 }
 
 // start is called at most once, directly after the replica is loaded.
@@ -54,7 +59,34 @@ func (c *RejoinCheck) start(isNewReplica bool) {
 	c.isNewReplica, c.isLogUnverified = isNewReplica, true
 	c.closedAt, c.round = c.host.Now(), 1
 	c.reports, c.replicaIDs = map[uint64]voterReport{}, map[uint64]uint64{}
+	c.reportMembership = c.knownMembership
 	c.Start()
+}
+
+// discardOutdatedReports starts a new round if the voters have changed. A voter's earlier report need not cover what
+// the new quorums have done.
+func (c *RejoinCheck) discardOutdatedReports() {
+	previous := c.reportMembership
+	c.reportMembership = c.knownMembership
+	if len(c.reports) == 0 || previous == c.knownMembership || haveSameVoters(previous, c.knownMembership) {
+		return
+	}
+	c.round++
+	for replicaID, report := range c.reports {
+		c.reports[replicaID] = voterReport{receivedAt: report.receivedAt}
+	}
+}
+
+// listMembers returns the known members, in which the pending voters of all reports count as voters.
+func (c *RejoinCheck) listMembers() []*rpb.Member {
+	c.discardOutdatedReports()
+	members := c.knownMembership.Members
+	for _, replicaID := range slices.Sorted(maps.Keys(c.reports)) {
+		for _, voter := range c.reports[replicaID].pendingVoters {
+			members = changeMember(members, raftpb.ConfChangeAddNode, voter)
+		}
+	}
+	return members
 }
 
 func (c *RejoinCheck) buildView() rejoin.View[uint64] {
@@ -64,7 +96,7 @@ func (c *RejoinCheck) buildView() rejoin.View[uint64] {
 	// A slow store must have time to reveal a revoked or old disk.
 	awaitsStore := !view.Own.HasCheckedBucket &&
 		c.host.Now()-c.closedAt < timeouts.RejoinSilence+timeouts.UnverifiedStart
-	for _, member := range c.knownMembership.Members {
+	for _, member := range c.listMembers() {
 		if member.ReplicaId == c.replicaID {
 			view.IsLearner = member.IsLearner
 		} else if !member.IsLearner {
@@ -87,8 +119,7 @@ func (c *RejoinCheck) IsLogVerified() bool { return !c.isLogUnverified }
 func (c *RejoinCheck) MarkLogVerified() { c.isLogUnverified = false }
 
 func (c *RejoinCheck) inheritVerification(report *rpb.ReplicaReport) {
-	member := findMember(c.knownMembership, report.ReplicaId)
-	if member != nil && !member.IsLearner && (report.IsLogVerified || report.IsReady) {
+	if isVoter(c.knownMembership, report.ReplicaId) && (report.IsLogVerified || report.IsReady) {
 		c.MarkLogVerified()
 	}
 }
@@ -101,7 +132,7 @@ func (c *RejoinCheck) isLost(member *rpb.Member) bool {
 
 // addReport reports whether a new round has started.
 func (c *RejoinCheck) addReport(report *rpb.ReplicaReport) bool {
-	if report.GetRound() != c.round {
+	if c.discardOutdatedReports(); report.GetRound() != c.round {
 		return false
 	}
 	c.updateStartWait(report)
@@ -114,7 +145,7 @@ func (c *RejoinCheck) addReport(report *rpb.ReplicaReport) bool {
 		LogEnd:           rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
 		HasCheckedBucket: report.HasCheckedBucket,
 	})
-	c.reports[report.ReplicaId] = voterReport{voter, c.host.Now()}
+	c.reports[report.ReplicaId] = voterReport{voter, c.host.Now(), report.PendingVoters}
 	if !outdatesOthers || c.isNewReplica {
 		return false
 	}
@@ -126,30 +157,30 @@ func (c *RejoinCheck) addReport(report *rpb.ReplicaReport) bool {
 	return true
 }
 
-// listAwaitedNodeIDs returns the silent voters that may hold what this disk has lost. It omits a voter that the
+// listAwaitedVoters returns the silent voters that may hold what this disk has lost. It omits a voter that the
 // evidence will cover if the store has no tombstone.
-func (c *RejoinCheck) listAwaitedNodeIDs() (nodeIDs []uint64) {
+func (c *RejoinCheck) listAwaitedVoters() (voters []*rpb.Member) {
 	if !c.NeedsReports() || c.leaderID != raft.None {
 		return nil
 	}
 	view, index := c.buildView(), 0
-	for _, member := range c.knownMembership.Members {
+	for _, member := range c.listMembers() {
 		if member.IsLearner || member.ReplicaId == c.replicaID {
 			continue
 		}
 		if voter := view.OtherVoters[index]; voter.IsSilent && view.MayNeedLog(voter) && !c.isCovered(member, true) {
-			nodeIDs = append(nodeIDs, member.NodeId)
+			voters = append(voters, member)
 		}
 		index++
 	}
-	return nodeIDs
+	return voters
 }
 
 // describeWait explains why the replica does not take part in its group, or returns "".
 func (c *RejoinCheck) describeWait() string {
 	var awaited, silent []string
-	for _, nodeID := range c.listAwaitedNodeIDs() {
-		awaited = append(awaited, c.host.GetAddress(findMemberByNode(c.knownMembership, nodeID)))
+	for _, voter := range c.listAwaitedVoters() {
+		awaited = append(awaited, c.host.GetAddress(voter))
 	}
 	if len(awaited) > 0 {
 		return "needs the log of " + strings.Join(awaited, " and ")

@@ -16,10 +16,7 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 		expectedTerm            uint64
 	}{{false, timeouts.RejoinSilence, 7}, {true, timeouts.LateVoter, 7 + termGap}} {
 		f := newFixture(t, 1)
-		verifier := fixedVerifier{state: DiskState{IsVerified: true}}
-		options := &Options{Verifier: verifier, Tombstones: verifier}
-		c := &RejoinCheck{replicaState: &f.replicaState, host: f, options: options, group: f}
-		c.start(false)
+		c := startRejoinCheck(f)
 		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isUnverifiedQuorumStart}
 		report.Round = &c.round
 		report.Exclusion = &rpb.ExclusionRecord{ExcludedReplicaId: 3, PartnerReplicaId: 1, Id: 8, PartnerId: 9}
@@ -35,6 +32,44 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 		term, isUnverifiedQuorumStart := c.chooseStartTerm()
 		if !hasPassed || term != test.expectedTerm || isUnverifiedQuorumStart != test.isUnverifiedQuorumStart {
 			t.Errorf("%+v: hasPassed is %t, the term %d and isUnverifiedQuorumStart %t", test, hasPassed, term, isUnverifiedQuorumStart)
+		}
+	}
+}
+
+func startRejoinCheck(f *fixture) *RejoinCheck {
+	verifier := fixedVerifier{state: DiskState{IsVerified: true}}
+	options := &Options{Verifier: verifier, Tombstones: verifier}
+	c := &RejoinCheck{replicaState: &f.replicaState, host: f, options: options, group: f}
+	c.start(false)
+	return c
+}
+
+func TestRejoinNeedsReportOfPendingVoter(t *testing.T) {
+	f := newFixture(t, 1)
+	c := startRejoinCheck(f)
+	c.addReport(&rpb.ReplicaReport{ReplicaId: 2, Round: &c.round, PendingVoters: []*rpb.Member{{ReplicaId: 4, NodeId: 4}}})
+	c.addReport(&rpb.ReplicaReport{ReplicaId: 3, Round: &c.round})
+	if c.TryPass(c.buildView()) {
+		t.Fatal("the check has passed without the report of replica 4")
+	}
+	c.addReport(&rpb.ReplicaReport{ReplicaId: 4, Round: &c.round, Term: 9})
+	if !c.TryPass(c.buildView()) || c.AdoptedTerm() != 9 {
+		t.Errorf("the check is %+v, expected that it has passed in term 9", c.Check)
+	}
+}
+
+func TestRejoinDiscardsReportsOnlyIfVotersChange(t *testing.T) {
+	for _, isLearner := range []bool{false, true} {
+		f := newFixture(t, 1)
+		c := startRejoinCheck(f)
+		c.addReport(&rpb.ReplicaReport{ReplicaId: 2, Round: &c.round})
+		f.knownMembership = f.membership.CloneVT()
+		f.knownMembership.Members = append(f.knownMembership.Members,
+			&rpb.Member{ReplicaId: 4, NodeId: 4, IsLearner: isLearner})
+		c.addReport(&rpb.ReplicaReport{ReplicaId: 3, Round: &c.round})
+		c.addReport(&rpb.ReplicaReport{ReplicaId: 4, Round: &c.round})
+		if hasPassed := c.TryPass(c.buildView()); hasPassed != isLearner {
+			t.Errorf("TryPass = %t after the addition of a member with isLearner=%t", hasPassed, isLearner)
 		}
 	}
 }

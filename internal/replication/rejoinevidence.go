@@ -33,7 +33,7 @@ func (c *RejoinCheck) addEvidence(report *rpb.ReplicaReport) (isNew bool) {
 // isCovered reports whether the third voter has all that this replica did together with member. With
 // assumesNoTombstone, it predicts the result after the pending reads.
 func (c *RejoinCheck) isCovered(member *rpb.Member, assumesNoTombstone bool) bool {
-	reporter, other := getOtherVoters(c.knownMembership, c.replicaID)
+	reporter, other := getOtherVoters(&rpb.Membership{Members: c.listMembers()}, c.replicaID)
 	if reporter == member {
 		reporter = other
 	}

@@ -48,7 +48,7 @@ func (g *Group) mayVote(term uint64, candidate logEnd) bool {
 }
 
 func (g *Group) queryMembers() {
-	for _, member := range g.knownMembership.Members {
+	for _, member := range g.rejoinCheck.listMembers() {
 		if member.NodeId != g.host.nodeID {
 			g.query(g.host.getMemberPeer(member))
 		}
@@ -80,6 +80,7 @@ func (h *Host) sendReport(p *peer, groupID, round uint64) {
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
+		report.PendingVoters = g.promotions.listMembers()
 		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {

@@ -37,10 +37,13 @@ type GroupStatus struct {
 func (g *Group) GetStatus() GroupStatus {
 	status := GroupStatus{
 		Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index,
-		WaitReason:     cmp.Or(g.rejoinCheck.describeWait(), g.excluder.describeWait()),
-		AwaitedNodeIDs: g.rejoinCheck.listAwaitedNodeIDs(), IsExclusionChanging: g.excluder.isChanging(),
+		WaitReason:          cmp.Or(g.rejoinCheck.describeWait(), g.excluder.describeWait()),
+		IsExclusionChanging: g.excluder.isChanging(),
 	}
 	status.IsLoading, status.LastTerm = g.isLoading(), g.getLogEnd().term
+	for _, voter := range g.rejoinCheck.listAwaitedVoters() {
+		status.AwaitedNodeIDs = append(status.AwaitedNodeIDs, voter.NodeId)
+	}
 	if g.knownMembership.Index > g.membership.Index {
 		status.UnappliedMembership = g.knownMembership
 	}

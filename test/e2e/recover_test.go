@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -30,6 +31,13 @@ func (f *fixture) waitForAdvice(text string) {
 		}
 		return nil
 	})
+}
+
+// resumeWithoutStore follows the advice of the status after a restart of all nodes in a store outage.
+func (f *fixture) resumeWithoutStore() {
+	f.t.Helper()
+	f.waitForAdvice("qcommit recover --without-store")
+	requireNoError(f.t, f.runRecover("--without-store", "--force"))
 }
 
 // removeOldLogs waits until the cluster is healthy without the logs that its nodes have set aside.
@@ -133,18 +141,13 @@ func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
 	setStoreDown := func(isDown bool) {
 		requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.Down = isDown }))
 	}
-	status, err := f.Nodes[0].GetStatus(f.ctx)
-	requireNoError(t, err)
 	f.takeSnapshots()
 	f.commitMessages("s", `"flushed"`)
 	f.flushAll()
 	f.KillNodes()
 	setStoreDown(true)
-	// A reboot removes the position files, which would reveal the snapshots.
-	for _, node := range status.Nodes {
-		requireNoError(t, os.RemoveAll(fmt.Sprintf("/dev/shm/qcommit-%d-%s", os.Geteuid(), node.NodeId)))
-	}
 	f.startFromSnapshots()
+	f.resumeWithoutStore()
 	f.commitMessages("s", `"during the outage"`)
 	setStoreDown(false)
 	f.waitForAdvice("qcommit recover")
@@ -162,4 +165,26 @@ func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
 	if err != nil || !strings.Contains(string(output), "during the outage") {
 		t.Fatalf("extract = %s, %v; expected the commit of the outage", output, err)
 	}
+}
+
+func TestHardRebootBesideDeadNodeNeedsNoOperator(t *testing.T) {
+	f := startFixture(t)
+	f.commitMessages("s", "a")
+	f.Nodes[2].Kill()
+	// A shutdown waits until both remaining nodes have stored their exclusions.
+	waitUntil(f.ctx, t, func() error {
+		status, err := f.Nodes[0].GetStatus(f.ctx)
+		if err == nil && status.IsHealthy {
+			return errors.New("the status is healthy, expected the dead node")
+		}
+		return err
+	})
+	requireNoError(t, f.Nodes[1].Stop(), f.Nodes[1].Start())
+	f.commitMessages("s", "b")
+	for _, node := range f.Nodes[:2] {
+		node.Kill() // A node keeps no state outside its data directory, so this equals a reboot.
+		requireNoError(t, node.Start())
+		f.commitMessages("s", "c")
+	}
+	f.requireMessages("s", "a", "b", "c", "c")
 }

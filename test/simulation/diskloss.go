@@ -133,3 +133,47 @@ func (sim *simulatedCluster) readWitness(target *machine) *rpb.Position {
 	position, _ := rollback.DecodePositionRecord(data) // A damaged record reveals nothing.
 	return position
 }
+
+// exclusionDelay exceeds the detection of an idle node's failure, and the exchange of the offers.
+const exclusionDelay = 4 * time.Second
+
+// failBesideDeadNode keeps target down while another machine loses its power. That one can return to a disk from before
+// or during the exclusion. Either of the two can be the first to fail.
+func (sim *simulatedCluster) failBesideDeadNode(target *machine) {
+	other := drawElement(sim.random, sim.getMembers()...)
+	if other == target || other.node == nil {
+		return
+	}
+	inject := func(isRollback bool) {
+		backup, unsyncedMarkers, nodeID := other.disk.Clone(), other.recorder.copyUnsynced(), other.lastNodeID
+		releaseOther := func() {}
+		if sim.random.drawChance(0.3) {
+			releaseOther = other.holdDown(true)
+			sim.sleep(exclusionDelay)
+		}
+		defer target.holdDown(true)()
+		sim.sleep(sim.random.drawDuration(exclusionDelay/4, exclusionDelay))
+		if sim.random.drawChance(0.7) {
+			backup, unsyncedMarkers = other.disk.Clone(), other.recorder.copyUnsynced()
+		}
+		sim.sleep(sim.random.drawDuration(time.Millisecond, 2*time.Second))
+		other.holdDown(true)()
+		if isRollback && other.lastNodeID == nodeID {
+			backup.SetCapacity(0)
+			other.mayRetire = true
+			other.replaceDisk(backup)
+			maps.Copy(other.recorder.unsynced, unsyncedMarkers)
+		}
+		releaseOther()
+		sim.sleep(2 * exclusionDelay)
+	}
+	if sim.random.drawChance(0.5) {
+		inject(false)
+		return
+	}
+	sim.loseDisk(other, "rollback beside a dead node", func() {
+		// The position records then reveal nothing.
+		sim.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("witness/")} }
+		inject(true)
+	})
+}

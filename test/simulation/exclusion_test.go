@@ -14,9 +14,6 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// exclusionDelay exceeds the detection of an idle node's failure, and the exchange of the offers.
-const exclusionDelay = 4 * time.Second
-
 // getExclusionRecord returns what the WAL of m has for the first partition.
 func (m *machine) getExclusionRecord() *rpb.ExclusionRecord {
 	var metadata rpb.ReplicaMetadata
@@ -321,4 +318,46 @@ func (sim *simulatedCluster) resumeWithoutStore() {
 func (s *scenario) requireWaitFor(silent *machine) {
 	s.requireNoService(30 * time.Second)
 	s.requireWaitCommand(fmt.Sprintf("qcommit recover %016x", silent.lastNodeID))
+}
+
+func TestRestartedReplicaReportsUncommittedPromotion(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(base *scenario) {
+		s := &moveScenario{groupScenario: base.selectGroup(0), stepNumber: slices.Index(moveSteps, "promotion")}
+		s.filterFromStep(func(_, _ *machine, message *rpb.RaftMessage) bool { return hasType(message, raftpb.MsgApp) })
+		added := s.startMove()
+		s.waitForState("the promotion", func() bool { return s.getStepIndex() != 0 })
+		s.waitForEntry(s.b, s.getStepIndex())
+		releaseAdded := added.holdDown(true)
+		s.crashMachines(true, s.a, s.b, s.c)
+		s.sleep(20 * time.Second)
+		if awaited := s.c.getReplica(0).GetStatus().AwaitedNodeIDs; !slices.Equal(awaited, []uint64{added.lastNodeID}) {
+			s.fail("%s awaits the nodes %x, expected the pending voter %s", s.c.address, awaited, added.address)
+		}
+		s.filter = nil
+		releaseAdded()
+		s.waitForMoveEnd()
+	})
+}
+
+// Under load, one node is down at a time, for long enough to be excluded. Whatever happens to the other two, they must
+// resume without it and without an operator.
+func TestRandomRestartsBesideDeadNode(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		s.waitForInitialSplits()
+		for range 3 {
+			s.assignRoles()
+			s.random.Shuffle(len(s.machines), func(i, j int) { s.machines[i], s.machines[j] = s.machines[j], s.machines[i] })
+			s.sleep(time.Second)
+			s.startWorkload()
+			release := s.machines[0].holdDown(s.random.drawChance(0.5))
+			s.sleep(exclusionDelay)
+			s.isWorkloadRunning = false
+			for range 2 {
+				s.crashMachines(s.random.drawChance(0.7), s.machines[1:2+s.random.IntN(2)]...)
+				s.commitToAllSessions()
+			}
+			_ = s.workload.Wait() // The tasks return no errors.
+			release()
+		}
+	})
 }

@@ -47,6 +47,7 @@ var faults = []fault{
 	{"bit flip in the WAL", 1, (*simulatedCluster).flipLogBit},
 	{"emptied disk", 1, (*simulatedCluster).emptyDisk},
 	{"rolled-back disk", 2, (*simulatedCluster).rollBackDisk},
+	{"power loss beside a dead node", 2, (*simulatedCluster).failBesideDeadNode},
 	{"destroyed machine", 1, (*simulatedCluster).destroyMachine},
 	{"split", 2, (*simulatedCluster).splitPartition},
 	{"join", 1, (*simulatedCluster).joinMachine},

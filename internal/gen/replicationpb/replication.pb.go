@@ -424,10 +424,12 @@ type ReplicaMetadata struct {
 	// The replica has already forked for every entry up to this index.
 	ForkIndex uint64 `protobuf:"varint,3,opt,name=fork_index,json=forkIndex,proto3" json:"fork_index,omitempty"`
 	// The group ID of the newest fork of this replica or its ancestors, or 0. Later forks have lower IDs.
-	LastChildId   uint64           `protobuf:"fixed64,4,opt,name=last_child_id,json=lastChildId,proto3" json:"last_child_id,omitempty"`
-	Exclusion     *ExclusionRecord `protobuf:"bytes,5,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastChildId uint64           `protobuf:"fixed64,4,opt,name=last_child_id,json=lastChildId,proto3" json:"last_child_id,omitempty"`
+	Exclusion   *ExclusionRecord `protobuf:"bytes,5,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
+	// The memberships of entries that were appended and may not be applied. The log may have lost these entries.
+	AppendedMemberships []*Membership `protobuf:"bytes,6,rep,name=appended_memberships,json=appendedMemberships,proto3" json:"appended_memberships,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -491,6 +493,13 @@ func (x *ReplicaMetadata) GetLastChildId() uint64 {
 func (x *ReplicaMetadata) GetExclusion() *ExclusionRecord {
 	if x != nil {
 		return x.Exclusion
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetAppendedMemberships() []*Membership {
+	if x != nil {
+		return x.AppendedMemberships
 	}
 	return nil
 }
@@ -1102,6 +1111,8 @@ type ReplicaReport struct {
 	Exclusion *ExclusionRecord `protobuf:"bytes,15,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	// The result of RejoinCheck.IsLogVerified. For release 0.4.0, is_ready implies it.
 	IsLogVerified bool `protobuf:"varint,16,opt,name=is_log_verified,json=isLogVerified,proto3" json:"is_log_verified,omitempty"`
+	// The members that are voters in a membership of the log that follows membership, but not in that one.
+	PendingVoters []*Member `protobuf:"bytes,17,rep,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
@@ -1224,6 +1235,13 @@ func (x *ReplicaReport) GetIsLogVerified() bool {
 		return x.IsLogVerified
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetPendingVoters() []*Member {
+	if x != nil {
+		return x.PendingVoters
+	}
+	return nil
 }
 
 func (x *ReplicaReport) GetIsLoading() bool {
@@ -1512,7 +1530,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
 	"\x13incoming_replica_id\x18\x04 \x01(\x06R\x11incomingReplicaId\x12.\n" +
 	"\x13outgoing_replica_id\x18\x05 \x01(\x06R\x11outgoingReplicaId\x12\"\n" +
-	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xdb\x01\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xac\x02\n" +
 	"\x0fReplicaMetadata\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12%\n" +
@@ -1520,7 +1538,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\n" +
 	"fork_index\x18\x03 \x01(\x04R\tforkIndex\x12\"\n" +
 	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\x12?\n" +
-	"\texclusion\x18\x05 \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\"\x9e\x01\n" +
+	"\texclusion\x18\x05 \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\x12O\n" +
+	"\x14appended_memberships\x18\x06 \x03(\v2\x1c.qcommit.internal.MembershipR\x13appendedMemberships\"\x9e\x01\n" +
 	"\x0fExclusionRecord\x12.\n" +
 	"\x13excluded_replica_id\x18\x01 \x01(\x06R\x11excludedReplicaId\x12,\n" +
 	"\x12partner_replica_id\x18\x02 \x01(\x06R\x10partnerReplicaId\x12\x0e\n" +
@@ -1580,7 +1599,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12(\n" +
-	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xe3\x04\n" +
+	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xa4\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1598,7 +1617,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x05round\x18\n" +
 	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12?\n" +
 	"\texclusion\x18\x0f \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\x12&\n" +
-	"\x0fis_log_verified\x18\x10 \x01(\bR\risLogVerified\x12\x1d\n" +
+	"\x0fis_log_verified\x18\x10 \x01(\bR\risLogVerified\x12?\n" +
+	"\x0epending_voters\x18\x11 \x03(\v2\x18.qcommit.internal.MemberR\rpendingVoters\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
@@ -1672,24 +1692,26 @@ var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	2,  // 0: qcommit.internal.PositionRecord.position:type_name -> qcommit.internal.Position
 	4,  // 1: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
 	7,  // 2: qcommit.internal.ReplicaMetadata.exclusion:type_name -> qcommit.internal.ExclusionRecord
-	0,  // 3: qcommit.internal.ExclusionMessage.type:type_name -> qcommit.internal.ExclusionMessage.Type
-	5,  // 4: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
-	10, // 5: qcommit.internal.Checkpoint.unverified_quorum_starts:type_name -> qcommit.internal.EntryPosition
-	10, // 6: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
-	11, // 7: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	5,  // 8: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	2,  // 9: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position
-	7,  // 10: qcommit.internal.ReplicaReport.exclusion:type_name -> qcommit.internal.ExclusionRecord
-	2,  // 11: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	12, // 12: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	13, // 13: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	14, // 14: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	8,  // 15: qcommit.internal.Frame.exclusion_messages:type_name -> qcommit.internal.ExclusionMessage
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 3: qcommit.internal.ReplicaMetadata.appended_memberships:type_name -> qcommit.internal.Membership
+	0,  // 4: qcommit.internal.ExclusionMessage.type:type_name -> qcommit.internal.ExclusionMessage.Type
+	5,  // 5: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
+	10, // 6: qcommit.internal.Checkpoint.unverified_quorum_starts:type_name -> qcommit.internal.EntryPosition
+	10, // 7: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
+	11, // 8: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	5,  // 9: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	2,  // 10: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position
+	7,  // 11: qcommit.internal.ReplicaReport.exclusion:type_name -> qcommit.internal.ExclusionRecord
+	4,  // 12: qcommit.internal.ReplicaReport.pending_voters:type_name -> qcommit.internal.Member
+	2,  // 13: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	12, // 14: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	13, // 15: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	14, // 16: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	8,  // 17: qcommit.internal.Frame.exclusion_messages:type_name -> qcommit.internal.ExclusionMessage
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
