@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -134,8 +135,7 @@ func (e *excluder) mayStart() bool {
 		e.isEnabled() && e.options.Log.HasSpace(int64(e.metadata.SizeVT()))
 }
 
-// isEnabled is false while a node may run release 0.4.0, which would ignore its record.
-func (e *excluder) isEnabled() bool { return true }
+func (e *excluder) isEnabled() bool { return e.options.Formats.IsActive(clusterformat.Exclusions) }
 
 func (e *excluder) tick() {
 	if e.exclusion.IsActive() {

@@ -18,6 +18,8 @@ const (
 	Oldest Version = 4
 	// SessionExtensions adds the extensions of a session to its log records and index entries.
 	SessionExtensions Version = 5
+	// Exclusions lets two voters exclude the third. Release 0.4.0 would ignore the record of that in its WAL.
+	Exclusions Version = 5
 	// Newest is the version of this binary.
 	Newest = SessionExtensions
 )
