@@ -45,7 +45,7 @@ func (m *machine) appendToStoppedLog(contents ...[]byte) error {
 
 // With C down, only A can be elected, because its log is the longest.
 func TestPartitionRecoversFromAnEntryThatNoPeerCanReceive(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
 		s.commitToAllSessions()
 		releaseC := s.c.holdDown(false)
 		s.sleep(exclusionDelay)

@@ -73,7 +73,7 @@ func TestIdlePartitionErasesSessionIDAndReportsItAtOnce(t *testing.T) {
 }
 
 func TestErasureIsPendingWhileNodeIsStopped(t *testing.T) {
-	runScenario(t, useShortErasure, func(s *scenario) {
+	runScenario(t, func(s *settings) { useShortErasure(s); useCurrentBinaries(s) }, func(s *scenario) {
 		deletion := s.createTransientSession()
 		release := s.c.holdDown(false)
 		s.requireWrite(deletion)

@@ -95,7 +95,7 @@ func (s *scenario) rebootCleanly(m *machine) {
 }
 
 func TestDamagedWitnessRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
 		key := s.b.getWitnessKey()
 		release := s.b.holdDown(false)
 		s.sleep(time.Second) // A PUT in flight would repair the record.
@@ -136,7 +136,7 @@ func TestWitnessRecordAtEndOfDiskIsNoProof(t *testing.T) {
 // B moves with a copy of its directory and commits with A. Its earlier directory then starts beside C, which has
 // missed that boot, so only the witness record can reveal it.
 func TestStaleDirectoryFormsNoQuorumWithoutStore(t *testing.T) {
-	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+	runScenario(t, useExclusions, func(s *scenario) {
 		s.waitForInitialSplits()
 		s.selectGroup(0)
 		s.sleep(5 * time.Second)
@@ -188,7 +188,7 @@ func TestCopyFromEarlierBootFormsNoQuorum(t *testing.T) {
 		"later boot has only reached the leader": {isShutdown: true, isVoterAbsent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+			runScenario(t, useExclusions, func(s *scenario) {
 				s.waitForInitialSplits()
 				s.selectGroup(0)
 				var startB, releaseC func()

@@ -26,7 +26,7 @@ func TestRecoverFinishesAfterChangeOfStoreLocation(t *testing.T) {
 
 func TestPartitionWithoutQuorumStopsNoFlushAfterChangeOfStoreLocation(t *testing.T) {
 	configure := func(s *settings) { s.nodeCount, s.partitionCount, s.sessionCount = 5, 8, 24 }
-	runScenario(t, configure, func(s *scenario) {
+	runScenario(t, func(s *settings) { configure(s); useCurrentBinaries(s) }, func(s *scenario) {
 		s.sleep(2 * time.Minute) // The replicas move to all nodes.
 		s.waitForInitialSplits()
 		for _, m := range s.getMembers() {

@@ -66,7 +66,7 @@ func TestRecoverAfterSnapshotKeepsNewCommits(t *testing.T) {
 }
 
 func TestLateManifestOfLostLeaderIsIgnoredAndCollected(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
 		const putDelay = time.Minute
 		s.waitForInitialSplits()
 		release := s.a.holdDown(false)

@@ -78,7 +78,7 @@ func (s *scenario) recoverFromThirdDisk() {
 }
 
 func TestIntactThirdDiskKeepsUnflushedCommitsOfTwoOldDisks(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
 		release := s.rollBackTwoDisks()
 		s.scheduler.AfterFunc(7*time.Second, release)
 		s.commitToAllSessions()
@@ -89,7 +89,7 @@ func TestIntactThirdDiskKeepsUnflushedCommitsOfTwoOldDisks(t *testing.T) {
 func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 	for _, needsSnapshot := range []bool{false, true} {
 		t.Run(fmt.Sprint("snapshot=", needsSnapshot), func(t *testing.T) {
-			runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+			runScenario(t, useExclusions, func(s *scenario) {
 				s.waitForInitialSplits()
 				saved := s.takeSnapshotsDuringExclusion()
 				value := s.commitUnrecordedMarker()
@@ -117,7 +117,7 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 }
 
 func TestOldDisksKeepTheirCommitsWhenIsolatedThirdNodeReturns(t *testing.T) {
-	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+	runScenario(t, useExclusions, func(s *scenario) {
 		s.waitForInitialSplits()
 		saved := s.takeSnapshotsDuringExclusion()
 		s.commitToAllSessions()
@@ -136,7 +136,7 @@ func TestOldDisksKeepTheirCommitsWhenIsolatedThirdNodeReturns(t *testing.T) {
 
 // An empty append after the first index shows C no conflict, and C answers it with its commit index.
 func TestLeaderBelowCommitIndexOfFollowerRetires(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
 		release := s.rollBackTwoDisks()
 		s.sleep(20 * time.Second)
 		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {

@@ -43,11 +43,7 @@ func (r *recovery) revokeLostNodes(ctx context.Context) error {
 			return fmt.Errorf("revoke the disk of node %016x: %w", id, err)
 		}
 	}
-	// The other nodes have no log or run an older release. They learn of the loss from the map.
-	nodes := slices.DeleteFunc(r.listAnsweringNodes(), func(node *clustermap.Node) bool {
-		hasLastTerm := func(replica *controllerpb.GroupReport) bool { return replica.LastTerm != 0 }
-		return !slices.ContainsFunc(r.observed.GetNodeReport(node.Id).Groups, hasLastTerm)
-	})
+	nodes := r.listAnsweringNodes()
 	return sched.RunConcurrently(r.Runtime, channel.MaxCallConcurrency, len(nodes), func(index int) error {
 		return r.sendLoss(ctx, nodes[index], r.loss)
 	})

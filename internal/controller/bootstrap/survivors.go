@@ -121,12 +121,6 @@ func (r *recovery) checkAllLogsAreKnown(group *survivingGroup) error {
 		return channel.NewRefusal("node %016x at %q may hold the newest replica of group %s and does not answer; "+
 			"start it, or name it as lost", nodeIDs[index], r.clusterMap.GetNode(nodeIDs[index]).GetAddress(), name)
 	}
-	for _, replica := range group.replicas {
-		if replica.LastTerm == 0 {
-			return channel.NewRefusal("node %s holds a replica of group %s and runs an older release; upgrade it, "+
-				"and repeat the command", replica.node.Address, name)
-		}
-	}
 	return nil
 }
 
