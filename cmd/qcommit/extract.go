@@ -31,8 +31,8 @@ func init() { commandConstructors = append(commandConstructors, newExtractComman
 // extractionCacheSize is divided among the logs of an extraction.
 const extractionCacheSize = 768 << 20
 
-// setAsideLogName matches the directory of a log that a node has given up. It can be older than the bucket.
-var setAsideLogName = regexp.MustCompile(`-wal-[0-9a-f]{16}`)
+// quarantinedLogName matches the directory of a log that a node has given up. It can be older than the bucket.
+var quarantinedLogName = regexp.MustCompile(`-wal-[0-9a-f]{16}`)
 
 // extraction is one run of the command.
 type extraction struct {
@@ -68,7 +68,7 @@ line with the range of flushed messages that remain.
 
 With --store, a session is skipped if repeating its changes would undo later ones in the bucket. So is each
 session that the bucket lacks or has recreated, because it may be erased, unless a flag includes it. The removals
-in a log that a node has set aside (*-wal-*) are listed only with --store.`,
+in a log that a node has quarantined (*-wal-*) are listed only with --store.`,
 		Example: "  qcommit extract --store s3://bucket/prefix --include-new-sessions old/node-0 old/node-1" +
 			" > unflushed.jsonl\n  qcommit import --continue-sessions unflushed.jsonl",
 		Args: withUsageHint(cobra.MinimumNArgs(1)),
@@ -165,7 +165,7 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 		if err != nil {
 			return err
 		}
-		if e.store == nil && setAsideLogName.MatchString(filepath.Base(absolutePath)) {
+		if e.store == nil && quarantinedLogName.MatchString(filepath.Base(absolutePath)) {
 			e.withholdsRemovals = true
 		}
 		logs = append(logs, log)
@@ -217,7 +217,7 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 		err = errors.Join(err, fmt.Errorf("the metadata of %d sessions was skipped", e.skippedMetadataCount))
 	}
 	if e.withholdsRemovals && e.removalCount > 0 {
-		err = errors.Join(err, errors.New("the removals were not listed, because a log that was set aside can be "+
+		err = errors.Join(err, errors.New("the removals were not listed, because a log that was quarantined can be "+
 			"older than the bucket; repeat the command with --store before any import"))
 	}
 	return err

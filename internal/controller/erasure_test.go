@@ -48,7 +48,7 @@ func TestErasureRecordAdvancesWithShortUptimes(t *testing.T) {
 	draft.Nodes = []*clustermap.Node{node}
 	l := &leader{observations: newObservations(), erasure: newErasureTracker()}
 	for now := time.Second; now < 3*eraseInterval; now += time.Second {
-		l.observations.reports[node.Id] = &controllerpb.NodeReport{HasSetAsideLog: now%uptime == 0}
+		l.observations.reports[node.Id] = &controllerpb.NodeReport{HasQuarantinedLog: now%uptime == 0}
 		l.trackNodeErasure(draft, node, erasureStep{
 			now: now, eraseInterval: eraseInterval, wallTime: now.Microseconds(), knowsHolders: true,
 		})

@@ -139,7 +139,7 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 		node.State = record.State
 	}
 	if isReplacement {
-		if l.observations.reports[node.Id].GetHasSetAsideLog() {
+		if l.observations.reports[node.Id].GetHasQuarantinedLog() {
 			node.PendingErasureTime, node.ErasureCheckpoints = addressOwner.PendingErasureTime, nil
 		}
 		draft.ReplaceNode(addressOwner, node.Id)

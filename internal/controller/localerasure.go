@@ -28,7 +28,7 @@ type localErasure struct {
 	lastProgressSave time.Duration
 
 	// isLeaving is true once a decommissioning has moved the last replica.
-	isLeaving, isDiskErased, hasSetAsideLog atomic.Bool
+	isLeaving, isDiskErased, hasQuarantinedLog atomic.Bool
 }
 
 // logBarrier is a logstore.ErasureBarrier.
@@ -183,8 +183,8 @@ func (e *localErasure) describeErasure(report *controllerpb.NodeReport) *control
 	report.PendingErasureAgeMs = e.getPendingAge(now, wallTime).Milliseconds()
 	report.UnrecordedRemovalAgeMs = e.unrecorded.getOldestAge(now, wallTime).Milliseconds()
 	report.WallTime = wallTime.UnixMicro()
-	report.HasSetAsideLog = e.hasSetAsideLog.Load()
-	report.CanEraseDisk = !report.HasSetAsideLog
+	report.HasQuarantinedLog = e.hasQuarantinedLog.Load()
+	report.CanEraseDisk = !report.HasQuarantinedLog
 	report.IsDiskErased = report.CanEraseDisk && e.isDiskErased.Load()
 	return report
 }
@@ -197,5 +197,5 @@ func (a *Agent) NeedsDiskErasure() bool {
 // RecordDiskErasure lets the node's decommissioning complete.
 func (a *Agent) RecordDiskErasure() { a.erasure.isDiskErased.Store(true) }
 
-// SetHasSetAsideLog records whether the data directory has a former log.
-func (a *Agent) SetHasSetAsideLog(exists bool) { a.erasure.hasSetAsideLog.Store(exists) }
+// SetHasQuarantinedLog records whether the data directory has a former log.
+func (a *Agent) SetHasQuarantinedLog(exists bool) { a.erasure.hasQuarantinedLog.Store(exists) }

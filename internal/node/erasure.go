@@ -14,8 +14,8 @@ const (
 	erasurePollInterval = 500 * time.Millisecond
 	// leavingEraseInterval replaces the erase interval on a decommissioned node, which serves nothing.
 	leavingEraseInterval = time.Second
-	// setAsideLogInfix is in the name of each directory that holds a former log of this node.
-	setAsideLogInfix = "-" + logDirectory + "-"
+	// quarantinedLogInfix is in the name of each directory that holds a former log of this node.
+	quarantinedLogInfix = "-" + logDirectory + "-"
 )
 
 // diskErasure selects the erase interval.
@@ -48,13 +48,13 @@ func (n *Node) waitUntil(isDone func() bool) error {
 	return nil
 }
 
-// reportSetAsideLogs keeps erasures pending for as long as the disk has a former log, which nothing erases.
-func (n *Node) reportSetAsideLogs() error {
+// reportQuarantinedLogs keeps erasures pending for as long as the disk has a former log, which nothing erases.
+func (n *Node) reportQuarantinedLogs() error {
 	return n.waitUntil(func() bool {
 		names, err := n.config.FS.List(".")
-		exists := slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, setAsideLogInfix) })
+		exists := slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, quarantinedLogInfix) })
 		mayExist := exists || err != nil
-		n.agent.SetHasSetAsideLog(mayExist)
+		n.agent.SetHasQuarantinedLog(mayExist)
 		return !mayExist
 	})
 }

@@ -83,7 +83,7 @@ func (n *Node) getDiskError() error {
 	return n.trees.GetDiskError()
 }
 
-// probeStore runs until the node stops. Its key, like that of the witness record, belongs to no other node.
+// probeStore runs until the node stops. Its key, like that of the position record, belongs to no other node.
 func (n *Node) probeStore() error {
 	probe, key := &n.storeProbe, fmt.Sprintf("witness/%016x.probe", n.host.NodeID())
 	for n.ctx.Err() == nil && probe.signal.Wait(n.ctx, sched.NoTimeout) {

@@ -100,7 +100,7 @@ func Start(config Config) (*Node, error) {
 		n.monitorReadiness,
 		n.monitorImpairments,
 		n.probeStore,
-		n.reportSetAsideLogs,
+		n.reportQuarantinedLogs,
 		n.eraseDiskWhenLeaving,
 	} {
 		n.tasks.Go(func() error {

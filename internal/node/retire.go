@@ -20,7 +20,7 @@ const (
 	abandonedLogInterval = 2 * time.Second
 )
 
-// The kinds of logs that a node sets aside. The directory is KIND-wal-RANDOM-CLUSTER.
+// The kinds of logs that a node quarantines. The directory is KIND-wal-RANDOM-CLUSTER.
 const (
 	// A retiredLog stays until its cluster has replaced its replicas. In another cluster it is abandoned.
 	retiredLog = "retired"
@@ -39,7 +39,7 @@ type oldLog struct {
 	clusterID uint64
 }
 
-// retire sets the log aside, which holds the node's identity, and returns ErrRetired.
+// retire quarantines the log, which holds the node's identity, and returns ErrRetired.
 func (n *Node) retire(cause error) error {
 	kind, message := retiredLog, "the disk is old or damaged; rejoining as a new node"
 	if abandoned, ok := errors.AsType[*bootstrap.AbandonedError](cause); ok {
@@ -60,7 +60,7 @@ func (n *Node) retire(cause error) error {
 	fs, name := n.config.FS, fmt.Sprintf("%s-wal-%016x-%016x", kind, n.config.Runtime.Uint64(), clusterID)
 	n.config.Logger.Error(message, "cause", cause, "retired_directory", name)
 	if err := errors.Join(fs.Rename(logDirectory, name), fs.SyncDirectory(".")); err != nil {
-		return fmt.Errorf("set the log aside after %q: %w", cause.Error(), err)
+		return fmt.Errorf("quarantine the log after %q: %w", cause.Error(), err)
 	}
 	return fmt.Errorf("%w: %w", ErrRetired, cause)
 }
@@ -73,7 +73,7 @@ func needsRetirement(failure error) bool {
 		errors.Is(failure, controller.ErrDecommissioned)
 }
 
-// loadOldLogs lists the logs that were set aside, and passes them to the agent.
+// loadOldLogs lists the logs that were quarantined, and passes them to the agent.
 func (n *Node) loadOldLogs() (logs []oldLog, err error) {
 	names, err := n.config.FS.List(".")
 	var summary bootstrap.OldLogs

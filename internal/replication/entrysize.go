@@ -25,7 +25,7 @@ const _ = uint(transport.MaxMessageSize - MaxStateSize - 2*frameEntryLimit)
 //
 // No transport has carried such an entry, so no other log has one with its term and index, and it was never
 // committed. Its data can therefore change without breaking Raft's log matching. Truncating the log instead
-// would look like a lost write to the peers that have witnessed its end. A single voter commits by itself,
+// would look like a lost write to the peers that have observed its end. A single voter commits by itself,
 // so its entries stay.
 func ClearUndeliverableEntries(store *logstore.Store, logger *slog.Logger) error {
 	for _, log := range store.Groups() {

@@ -40,7 +40,7 @@ func (f *fixture) resumeWithoutStore() {
 	requireNoError(f.t, f.runRecover("--without-store", "--force"))
 }
 
-// removeOldLogs waits until the cluster is healthy without the logs that its nodes have set aside.
+// removeOldLogs waits until the cluster is healthy without the logs that its nodes have quarantined.
 func (f *fixture) removeOldLogs() {
 	f.t.Helper()
 	for _, node := range f.Nodes {
@@ -68,7 +68,7 @@ func (f *fixture) startFromSnapshots() {
 
 func TestRecoverFromBucketAfterStartFromSnapshots(t *testing.T) {
 	t.Parallel()
-	for name, hasWitnesses := range map[string]bool{"witnessed": true, "unwitnessed": false} {
+	for name, hasPositionRecords := range map[string]bool{"recorded": true, "unrecorded": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			f.commitMessages("deleted", "x")
@@ -79,7 +79,7 @@ func TestRecoverFromBucketAfterStartFromSnapshots(t *testing.T) {
 			version := f.commitMessages("kept", "b").Version
 			f.flushAll()
 			f.KillNodes()
-			if !hasWitnesses {
+			if !hasPositionRecords {
 				store, err := f.OpenStore(f.ctx)
 				requireNoError(t, err)
 				requireNoError(t, objstore.ListAll(f.ctx, store, "witness/", func(object objstore.ObjectInfo) error {

@@ -106,7 +106,7 @@ type simulatedCluster struct {
 	damagedKeys []string
 	// segments holds the markers that each key has encrypted.
 	segments map[format.SegmentKey][]encryptedMarker
-	// isRecovering permits a node with an intact disk to set its log aside, but not to find it old.
+	// isRecovering permits a node with an intact disk to quarantine its log, but not to find it old.
 	isRecovering bool
 	// delayedWriteCount is the number of batches of writes that have yet to reach their node.
 	delayedWriteCount int

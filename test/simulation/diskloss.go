@@ -40,7 +40,7 @@ func (sim *simulatedCluster) canLoseDisk(target *machine) bool {
 }
 
 // loseDisk runs destroy if the fault model allows it. It sometimes crashes other machines at the
-// same instant, which erases what they have witnessed, and then waits for the repair.
+// same instant, which erases what they have observed, and then waits for the repair.
 func (sim *simulatedCluster) loseDisk(target *machine, eventName string, destroy func()) {
 	if !sim.canLoseDisk(target) {
 		return
@@ -72,7 +72,7 @@ func (sim *simulatedCluster) destroyMachine(target *machine) {
 	}
 }
 
-func (m *machine) getWitnessKey() string { return rollback.GetPositionRecordKey(m.lastNodeID) }
+func (m *machine) getPositionRecordKey() string { return rollback.GetPositionRecordKey(m.lastNodeID) }
 
 func (sim *simulatedCluster) flipLogBit(target *machine) {
 	sim.loseDisk(target, "WAL damaged", func() {
@@ -104,10 +104,10 @@ func (sim *simulatedCluster) rollBackDisk(target *machine) {
 		identity.NodeId != target.node.Host().NodeID() {
 		return // The backup belongs to an earlier node at this address.
 	}
-	position, eventName := sim.readWitness(target), "unwitnessed rollback"
-	isWitnessed := position != nil && !backupLog.ContainsPosition(position.BootId, position.Sequence)
-	if isWitnessed {
-		eventName = "witnessed rollback"
+	position, eventName := sim.readPositionRecord(target), "unrecorded rollback"
+	isRecorded := position != nil && !backupLog.ContainsPosition(position.BootId, position.Sequence)
+	if isRecorded {
+		eventName = "recorded rollback"
 	}
 	sim.loseDisk(target, eventName, func() {
 		target.mayRetire = true
@@ -123,9 +123,9 @@ func cloneWithoutLatency(original *memdisk.Disk) *memdisk.Disk {
 	return clone
 }
 
-// readWitness returns nil if the bucket has no record of target, or if a late PUT may still replace it.
-func (sim *simulatedCluster) readWitness(target *machine) *rpb.Position {
-	key := target.getWitnessKey()
+// readPositionRecord returns nil if the bucket has no record of target, or if a late PUT may still replace it.
+func (sim *simulatedCluster) readPositionRecord(target *machine) *rpb.Position {
+	key := target.getPositionRecordKey()
 	data, err := sim.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
 	if err != nil || sim.store.pendingCounts[key] > 0 {
 		return nil

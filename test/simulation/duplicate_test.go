@@ -80,7 +80,7 @@ func TestFramesOfCopyWithSameAddressDoNotDisturbOriginal(t *testing.T) {
 	})
 }
 
-func TestIdleOriginalReplacesWitnessRecordOfCopy(t *testing.T) {
+func TestIdleOriginalReplacesPositionRecordOfCopy(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.waitForInitialSplits()
 		s.sleep(5 * time.Minute)

@@ -106,7 +106,7 @@ func TestOldDiskDoesNotVoteWhileOtherHolderIsDown(t *testing.T) {
 	})
 }
 
-// Nothing has witnessed that B is old, so only the vote bound protects the commits.
+// Nothing has observed that B is old, so only the vote bound protects the commits.
 func TestOldDiskDoesNotElectShorterLogAfterAllRestart(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.store.outageCount++
@@ -379,9 +379,9 @@ func TestQueuedWritesAreRefusedWhileQuorumDisksAreStalled(t *testing.T) {
 	})
 }
 
-// requireAllVoters hides the witness record of target, so that it cannot proceed with a majority.
+// requireAllVoters hides the position record of target, so that it cannot proceed with a majority.
 func (sim *simulatedCluster) requireAllVoters(target *machine) {
-	hiddenKey := target.getWitnessKey()
+	hiddenKey := target.getPositionRecordKey()
 	sim.store.intercept = func(call storeCall) storeOutcome {
 		return storeOutcome{isFailure: call.key == hiddenKey && call.method == "get"}
 	}

@@ -29,7 +29,7 @@ type groupScenario struct {
 	groupID uint64
 	// filter is nil to deliver every message.
 	filter messageFilter
-	// isLinkDown, unless nil, loses whole frames. Their recipient does not witness the sender's position.
+	// isLinkDown, unless nil, loses whole frames. Their recipient does not observe the sender's position.
 	isLinkDown func(from, to *machine) bool
 	// deliverFrame delivers the unfiltered frame that is being sent. A filter can keep it and call it later.
 	deliverFrame func()

@@ -58,8 +58,8 @@ func (s *scenario) waitForInitialSplits() {
 	s.assignRoles()
 }
 
-// takeUnwitnessedSnapshots lets only the manifests reveal that the snapshots are old.
-func (s *scenario) takeUnwitnessedSnapshots(machines ...*machine) snapshots {
+// takeUnrecordedSnapshots lets only the manifests reveal that the snapshots are old.
+func (s *scenario) takeUnrecordedSnapshots(machines ...*machine) snapshots {
 	s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("witness/")} }
 	s.commitToAllSessions()
 	s.requireFlush()
@@ -82,7 +82,7 @@ func TestOldDisksNeitherServeNorChangeBucket(t *testing.T) {
 				if !hasSplit {
 					s.waitForInitialSplits()
 				}
-				saved := s.takeUnwitnessedSnapshots(s.machines...)
+				saved := s.takeUnrecordedSnapshots(s.machines...)
 				if hasSplit {
 					s.waitForInitialSplits()
 				}
@@ -109,7 +109,7 @@ func TestOldDisksNeitherServeNorChangeBucket(t *testing.T) {
 
 func TestTwoOldDisksDoNotServeBeforeIntactThirdStarts(t *testing.T) {
 	runScenario(t, useShortErasure, func(s *scenario) {
-		saved := s.takeUnwitnessedSnapshots(s.a, s.b)
+		saved := s.takeUnrecordedSnapshots(s.a, s.b)
 		s.publishChanges()
 		release := s.c.holdDown(true)
 		s.startFromSnapshots(saved, getRestartDelay)
@@ -126,11 +126,11 @@ func TestTwoOldDisksDoNotServeBeforeIntactThirdStarts(t *testing.T) {
 }
 
 func TestCommitOnOldDisksDuringStoreOutageIsKeptAndReported(t *testing.T) {
-	for _, isWitnessed := range []bool{false, true} {
-		t.Run(fmt.Sprint("witnessed=", isWitnessed), func(t *testing.T) {
+	for _, isRecorded := range []bool{false, true} {
+		t.Run(fmt.Sprint("recorded=", isRecorded), func(t *testing.T) {
 			runScenario(t, func(s *settings) { s.FragmentSize = 128 << 10 }, func(s *scenario) {
-				saved := s.takeUnwitnessedSnapshots(s.machines...)
-				if isWitnessed {
+				saved := s.takeUnrecordedSnapshots(s.machines...)
+				if isRecorded {
 					s.store.intercept = nil
 					s.sleep(2 * time.Minute)
 				}
@@ -195,7 +195,7 @@ func TestFailoverDoesNotWaitForStore(t *testing.T) {
 	})
 }
 
-// The copy has no contact with the cluster, so only the witness record connects the two processes.
+// The copy has no contact with the cluster, so only the position record connects the two processes.
 func TestCopyOfRunningDataDirectoryRetires(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.waitForInitialSplits()

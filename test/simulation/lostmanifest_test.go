@@ -34,7 +34,7 @@ func TestRecoverFromBucketWaitsUntilLostManifestIsPublishedAgain(t *testing.T) {
 				s.requireSuccess(err)
 				storedKeys := s.listKeys(format.ManifestPrefix + "8000000000000000")
 				if !slices.ContainsFunc(storedKeys, func(key string) bool { return key >= keys[len(keys)-1] }) {
-					s.fail("the logs were set aside with the manifests %v, expected %v", storedKeys, keys)
+					s.fail("the logs were quarantined with the manifests %v, expected %v", storedKeys, keys)
 				}
 				s.recoverFromBucket()
 				s.removeAbandonedLogs()

@@ -183,8 +183,8 @@ func checkUnreachableDestination(t *testing.T, receivesSnapshot bool) {
 	})
 }
 
-// A node deletes no replica before it has read its witness record.
-func TestReplicaThatAppliesItsRemovalBeforeTheWitnessReadIsDeleted(t *testing.T) {
+// A node deletes no replica before it has read its position record.
+func TestReplicaThatAppliesItsRemovalBeforeItsPositionRecordIsReadIsDeleted(t *testing.T) {
 	runScenario(t, useCurrentBinaries, func(base *scenario) {
 		s := &moveScenario{groupScenario: base.selectGroup(0), stepNumber: len(moveSteps) - 1}
 		s.filterFromStep(func(_, to *machine, message *rpb.RaftMessage) bool {

@@ -24,7 +24,7 @@ func (m *machine) damageLogAt(content []byte) {
 	m.sim.fail("the WAL of %s does not contain %q", m.address, content)
 }
 
-// Only A and B have the commit. B loses it without any witness, and A starts long after the others.
+// Only A and B have the commit. B loses it unnoticed, and A starts long after the others.
 func TestLateVoterKeepsCommitThatAnotherDiskHasLost(t *testing.T) {
 	for name, test := range map[string]struct{ isRollback, isPowerLoss, followsShutdown, hasMoved bool }{
 		"bit error":                {},
@@ -94,9 +94,9 @@ func (s *scenario) rebootCleanly(m *machine) {
 	s.sleep(5 * time.Second)
 }
 
-func TestDamagedWitnessRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) {
+func TestDamagedPositionRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) {
 	runScenario(t, useCurrentBinaries, func(s *scenario) {
-		key := s.b.getWitnessKey()
+		key := s.b.getPositionRecordKey()
 		release := s.b.holdDown(false)
 		s.sleep(time.Second) // A PUT in flight would repair the record.
 		if err := s.store.content.Put(context.Background(), key, []byte("damaged")); err != nil {
@@ -112,8 +112,8 @@ func TestDamagedWitnessRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) 
 	})
 }
 
-// Release 0.3.0 writes the same witness record periodically and at a clean shutdown.
-func TestWitnessRecordAtEndOfDiskIsNoProof(t *testing.T) {
+// B returns to a copy that agrees with its position record.
+func TestCurrentPositionRecordReplacesNoReport(t *testing.T) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		s.waitForInitialSplits()
 		s.selectGroup(0)
@@ -134,7 +134,7 @@ func TestWitnessRecordAtEndOfDiskIsNoProof(t *testing.T) {
 }
 
 // B moves with a copy of its directory and commits with A. Its earlier directory then starts beside C, which has
-// missed that boot, so only the witness record can reveal it.
+// missed that boot, so only the position record can reveal it.
 func TestStaleDirectoryFormsNoQuorumWithoutStore(t *testing.T) {
 	runScenario(t, useExclusions, func(s *scenario) {
 		s.waitForInitialSplits()
@@ -163,7 +163,7 @@ func TestStaleDirectoryFormsNoQuorumWithoutStore(t *testing.T) {
 
 func TestOldDisksWaitForStore(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
-		saved := s.takeUnwitnessedSnapshots(s.machines...)
+		saved := s.takeUnrecordedSnapshots(s.machines...)
 		s.publishChanges()
 		s.sleep(time.Second)
 		s.store.outageCount++
@@ -179,7 +179,7 @@ func TestOldDisksWaitForStore(t *testing.T) {
 	})
 }
 
-// B's disk returns to a copy that once had a proof. No later boot of B could write to the bucket, C has restarted,
+// B's disk returns to a copy of an earlier boot. No later boot of B could write to the bucket, C has restarted,
 // and only A has the last commit.
 func TestCopyFromEarlierBootFormsNoQuorum(t *testing.T) {
 	for name, test := range map[string]struct{ isShutdown, isVoterAbsent bool }{
@@ -223,9 +223,9 @@ func TestCopyFromEarlierBootFormsNoQuorum(t *testing.T) {
 	}
 }
 
-// Only A and C record B's shutdown. B's next boot has the proof of its position file, and cannot write its witness
-// record. B then returns to a snapshot of the shutdown, and must not continue with C unless that has every commit.
-func TestShutdownRecordOfPeerProvesNoOldDisk(t *testing.T) {
+// B cannot write its position record, and C misses its next boot. B then returns to a snapshot of its shutdown, and
+// must not continue with C unless that has every commit.
+func TestSnapshotOfShutdownLosesNoCommit(t *testing.T) {
 	for name, missBoot := range map[string]func(s *scenario, startB func()) (releaseC func()){
 		"voter is down": func(s *scenario, startB func()) func() {
 			defer startB()

@@ -46,7 +46,7 @@ func TestEmptiedDiskIsRebuiltDuringOutage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, useBacklog, func(s *scenario) {
 				s.startOutageWithBacklog()
-				s.loseAllPower() // No node can compare its disk with its witness record.
+				s.loseAllPower() // No node can compare its disk with its position record.
 				s.resumeWithoutStore()
 				s.waitUntil("the readiness of all nodes", s.checkReadiness)
 				for _, m := range []*machine{s.a, s.b, s.c} {

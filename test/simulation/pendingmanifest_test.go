@@ -28,23 +28,23 @@ func TestRecoverFromBucketWaitsForSlowPublication(t *testing.T) {
 	checkSurvivorsSnapshot(t, 3500*time.Millisecond, true)
 }
 
-// A voter without a verified witness record does not publish by itself, so only recover can.
+// A voter without a verified position record does not publish by itself, so only recover can.
 func TestRecoverFromBucketPublishesForUnverifiedSurvivor(t *testing.T) {
 	for _, latency := range []time.Duration{0, 3500 * time.Millisecond} {
 		t.Run(latency.String(), func(t *testing.T) { checkSurvivorsSnapshot(t, latency, false) })
 	}
 }
 
-func checkSurvivorsSnapshot(t *testing.T, listingLatency time.Duration, isWitnessVerified bool) {
+func checkSurvivorsSnapshot(t *testing.T, listingLatency time.Duration, isRecordVerified bool) {
 	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
 		restartB := s.commitWithoutB()
 		committedVersion := s.requireFirstSessionStat().Version
 		s.installUnpublishedSnapshot()
 		restartA := s.a.holdDown(true)
 		s.isRecovering = true
-		survivor, witnessKey := s.c.node, s.c.getWitnessKey()
+		survivor, recordKey := s.c.node, s.c.getPositionRecordKey()
 		s.store.intercept = func(call storeCall) storeOutcome {
-			if !isWitnessVerified && call == (storeCall{s.c.address, "get", witnessKey}) {
+			if !isRecordVerified && call == (storeCall{s.c.address, "get", recordKey}) {
 				return storeOutcome{isFailure: true}
 			}
 			if listingLatency == 0 || s.c.node != survivor ||
@@ -53,7 +53,7 @@ func checkSurvivorsSnapshot(t *testing.T, listingLatency time.Duration, isWitnes
 			}
 			return storeOutcome{effectDelay: listingLatency / 2, responseDelay: listingLatency}
 		}
-		if !isWitnessVerified {
+		if !isRecordVerified {
 			s.c.holdDown(false)()
 			s.sleep(5 * time.Second)
 			survivor = s.c.node

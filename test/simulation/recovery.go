@@ -201,15 +201,15 @@ func (sim *simulatedCluster) recoverFromBucket() {
 	sim.countEvent("recovery from the bucket")
 }
 
-// removeAbandonedLogs deletes the logs that were set aside, and ends the recovery.
+// removeAbandonedLogs deletes the logs that were quarantined, and ends the recovery.
 func (sim *simulatedCluster) removeAbandonedLogs() {
 	sim.sleep(5 * time.Second) // An interruption may be scheduled.
 	sim.waitUntil("the repair of all groups", sim.checkReplication)
 	sim.isRecovering = false
 	for _, m := range sim.getMembers() {
 		sim.waitUntil("the report of the abandoned log of "+m.address, func() error {
-			isSetAside := func(name string) bool { return strings.Contains(name, "-wal-") }
-			if !slices.ContainsFunc(m.disk.ListFiles(), isSetAside) {
+			isQuarantined := func(name string) bool { return strings.Contains(name, "-wal-") }
+			if !slices.ContainsFunc(m.disk.ListFiles(), isQuarantined) {
 				return nil
 			}
 			status, err := sim.getStatus(m)

@@ -11,10 +11,10 @@ import (
 	"github.com/qcommit/qcommit/internal/partition"
 )
 
-// backUpWithoutWitness copies B's disk. Until rollBack restores the copy, neither the bucket nor C
-// learns a newer position of B, and its position file agrees with the copy.
+// backUpUnobserved copies B's disk. Until rollBack restores the copy, neither the bucket nor C
+// learns a newer position of B.
 // All PUTs fail until the script resets the store's intercept.
-func (g *groupScenario) backUpWithoutWitness() (rollBack func()) {
+func (g *groupScenario) backUpUnobserved() (rollBack func()) {
 	g.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.method == "put"} }
 	g.isLinkDown = func(from, to *machine) bool { return from == g.b && to == g.c }
 	backup := g.b.disk.Clone()
@@ -43,7 +43,7 @@ func (g *groupScenario) isCampaignMessage(candidate, from, to *machine, message 
 func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		g := s.selectGroup(0)
-		rollBack := g.backUpWithoutWitness()
+		rollBack := g.backUpUnobserved()
 		g.filter = loseAllMessages
 		g.waitForState("the leader's resignation", func() bool { return !s.a.getReplica(0).IsElected() })
 		g.filter = func(from, to *machine, message *rpb.RaftMessage) bool {
@@ -83,7 +83,7 @@ func TestResponseFromEarlierBootDoesNotCommit(t *testing.T) {
 func checkResponseFromEarlierBoot(t *testing.T, isNewBootSilent bool) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		g := s.selectGroup(0)
-		rollBack := g.backUpWithoutWitness()
+		rollBack := g.backUpUnobserved()
 		g.isLinkDown = func(from, _ *machine) bool { return from == s.b }
 		var deliverResponse func()
 		g.filter = func(from, to *machine, message *rpb.RaftMessage) bool {
@@ -121,7 +121,7 @@ func TestOldDiskDoesNotElectShorterLogInRepeatedSplit(t *testing.T) {
 		g := s.selectGroup(rightHalfID)
 		s.requireFlush()
 		s.sleep(time.Second)
-		rollBack := g.backUpWithoutWitness()
+		rollBack := g.backUpUnobserved()
 		g.filter = excludeMachines(s.c)
 		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Manager).RequestSplit(0, 0) })
 		g.waitForRejoinCheck(s.c)
@@ -139,7 +139,7 @@ func TestOldDiskDoesNotElectShorterLogInRepeatedSplit(t *testing.T) {
 }
 
 // B passes the rejoin check with C while A, the only node that has observed a later position of B, is silent.
-func TestOldDiskFormsNoQuorumWithUncheckedWitness(t *testing.T) {
+func TestOldDiskFormsNoQuorumWithUncheckedPeer(t *testing.T) {
 	runExclusionScenario(t, func(s *groupScenario) {
 		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
 			if route.to == s.c.address {

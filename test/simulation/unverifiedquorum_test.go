@@ -15,7 +15,7 @@ import (
 // takeSnapshotsDuringExclusion returns snapshots of A and B that exclude C. The exclusion ends without a tombstone,
 // and nothing is flushed afterwards, so only C reveals that they are old.
 func (s *scenario) takeSnapshotsDuringExclusion() snapshots {
-	s.takeUnwitnessedSnapshots()
+	s.takeUnrecordedSnapshots()
 	s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("")} }
 	s.sleep(time.Second)
 	reconnect := s.isolateMachine(s.c)
@@ -108,7 +108,7 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 				release()
 				s.sleep(5 * time.Second)
 				if s.countAbandonedCopies(value) == 0 {
-					s.fail("%s has not set its log aside", s.c.address)
+					s.fail("%s has not quarantined its log", s.c.address)
 				}
 				s.requireAbandonedCopies(value, 1)
 			})
@@ -121,7 +121,7 @@ func TestOldDisksKeepTheirCommitsWhenIsolatedThirdNodeReturns(t *testing.T) {
 		s.waitForInitialSplits()
 		saved := s.takeSnapshotsDuringExclusion()
 		s.commitToAllSessions()
-		s.sleep(3 * time.Second) // C witnesses the positions of A and B.
+		s.sleep(3 * time.Second) // C observes the positions of A and B.
 		unblock := s.isolateMachine(s.c)
 		s.isRecovering = true
 		s.a.replaceDisk(saved[s.a])
@@ -157,7 +157,7 @@ func TestLeaderBelowCommitIndexOfFollowerRetires(t *testing.T) {
 func TestRecoverFromBucketAfterAllNodesRejoinWithoutReplicas(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		clusterID, saved := s.a.node.Host().ClusterID(), snapshots{}.takeSnapshots(s.machines...)
-		s.loseAllPower() // Each start writes a witness record that the snapshot lacks.
+		s.loseAllPower() // Each start writes a position record that the snapshot lacks.
 		s.commitToAllSessions()
 		s.sleep(5 * time.Second)
 		s.requireFlush()

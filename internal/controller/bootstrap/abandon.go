@@ -36,7 +36,7 @@ const (
 
 // abandonment ends a cluster so that a restore can continue from its bucket on the same nodes.
 //
-// Until the first node sets its log aside, an interruption leaves the old cluster, whose writes resume
+// Until the first node quarantines its log, an interruption leaves the old cluster, whose writes resume
 // by themselves. By then the bucket has every commit that any leader could flush, and a repetition
 // finishes the work. No log with unflushed commits is deleted.
 type abandonment struct {

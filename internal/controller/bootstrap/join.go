@@ -165,7 +165,7 @@ func (j *Joiner) createPlannedGroups(plan *ownership.Plan) error {
 
 var errAbandonedCluster = errors.New("this node has left that cluster; repeat qcommit recover --from-bucket")
 
-// OldLogs describes the logs that earlier identities of the node have set aside.
+// OldLogs describes the logs that earlier identities of the node have quarantined.
 type OldLogs struct {
 	// HasRetiredLog is true if the node has found its disk old or damaged.
 	HasRetiredLog bool
@@ -184,7 +184,7 @@ func (j *Joiner) GetOldLogs() OldLogs { return *j.oldLogs.Load() }
 // GetInitializationAction tells the operator of a node without a cluster what to do.
 func (j *Joiner) GetInitializationAction() string {
 	if logs := j.oldLogs.Load(); logs.HasRetiredLog || len(logs.AbandonedClusterIDs) > 0 {
-		return "The node has set its log aside, because its disk was old or damaged, or for a recovery. " +
+		return "The node has quarantined its log, because its disk was old or damaged, or for a recovery. " +
 			"If no node has a current disk, run qcommit recover --from-bucket with all nodes in --endpoints."
 	}
 	return "Run qcommit init for a new cluster, or start the node with --join and the address of an initialized node."

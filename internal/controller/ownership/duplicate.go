@@ -23,7 +23,7 @@ const isolationInterval = 30 * time.Second
 var ErrDuplicateNode = errors.New("--data-dir is a copy of the data directory of a running node")
 
 // CheckPreviousAddress distinguishes a node that has moved from a copy of its disk. It precedes the agent and
-// the event loop: one frame or witness record of a copy would make the original's disk look rolled back,
+// the event loop: one frame or position record of a copy would make the original's disk look rolled back,
 // and copies in another network would form a second cluster on the same store.
 func (m *Monitor) CheckPreviousAddress(ctx context.Context) error {
 	address := m.options.GetMap().GetNode(m.options.NodeID).GetAddress()

@@ -35,7 +35,7 @@ func MayMissRemovals(report *controllerpb.NodeReport, laggingReplicas ReplicaSet
 		return replica.WaitReason != "" || replica.FirstHash != clustermap.ControllerID &&
 			laggingReplicas[Replica{GroupID: replica.FirstHash, NodeID: report.Node.GetId()}]
 	}
-	return report == nil || report.HasSetAsideLog || slices.ContainsFunc(report.Groups, isBehind)
+	return report == nil || report.HasQuarantinedLog || slices.ContainsFunc(report.Groups, isBehind)
 }
 
 // getUnrecordedAgeMs returns the age of the oldest removal whose holders the map may lack, or 0.

@@ -150,7 +150,7 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 		node.CommitLatency = report.GetProcess().GetCommitLatency()
 		recordedAgeMs := getAgeMs(record.PendingErasureTime, input.Now)
 		node.OldestPendingErasureAgeMs = max(recordedAgeMs, report.GetPendingErasureAgeMs())
-		if report.GetHasSetAsideLog() { // It can have the bytes of any earlier removal.
+		if report.GetHasQuarantinedLog() { // It can have the bytes of any earlier removal.
 			node.OldestPendingErasureAgeMs = max(1, node.OldestPendingErasureAgeMs)
 		}
 		node.Disk = report.GetDisk()

@@ -152,7 +152,7 @@ type AbandonmentStep int32
 const (
 	// Refuse writes for some seconds, and flush.
 	AbandonmentStep_SUSPEND_WRITES AbandonmentStep = 0
-	// Set the log aside, and restart without a cluster.
+	// Quarantine the log, and restart without a cluster.
 	AbandonmentStep_ABANDON_LOG AbandonmentStep = 1
 )
 
@@ -1641,7 +1641,7 @@ type NodeReport struct {
 	// The node erases its disk when it leaves.
 	CanEraseDisk bool `protobuf:"varint,22,opt,name=can_erase_disk,json=canEraseDisk,proto3" json:"can_erase_disk,omitempty"`
 	// The data directory has a former log, which nothing erases.
-	HasSetAsideLog bool `protobuf:"varint,23,opt,name=has_set_aside_log,json=hasSetAsideLog,proto3" json:"has_set_aside_log,omitempty"`
+	HasQuarantinedLog bool `protobuf:"varint,23,opt,name=has_quarantined_log,json=hasQuarantinedLog,proto3" json:"has_quarantined_log,omitempty"`
 	// The node's clock, in Unix microseconds.
 	WallTime     int64         `protobuf:"varint,24,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	SettingFlags *SettingFlags `protobuf:"bytes,14,opt,name=setting_flags,json=settingFlags,proto3" json:"setting_flags,omitempty"`
@@ -1789,9 +1789,9 @@ func (x *NodeReport) GetCanEraseDisk() bool {
 	return false
 }
 
-func (x *NodeReport) GetHasSetAsideLog() bool {
+func (x *NodeReport) GetHasQuarantinedLog() bool {
 	if x != nil {
-		return x.HasSetAsideLog
+		return x.HasQuarantinedLog
 	}
 	return false
 }
@@ -3462,7 +3462,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xe9\t\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xee\t\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -3480,8 +3480,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x16pending_erasure_age_ms\x18\x14 \x01(\x03R\x13pendingErasureAgeMs\x12:\n" +
 	"\x19unrecorded_removal_age_ms\x18\x8c\x01 \x01(\x03R\x16unrecordedRemovalAgeMs\x12$\n" +
 	"\x0eis_disk_erased\x18\x15 \x01(\bR\fisDiskErased\x12$\n" +
-	"\x0ecan_erase_disk\x18\x16 \x01(\bR\fcanEraseDisk\x12)\n" +
-	"\x11has_set_aside_log\x18\x17 \x01(\bR\x0ehasSetAsideLog\x12\x1b\n" +
+	"\x0ecan_erase_disk\x18\x16 \x01(\bR\fcanEraseDisk\x12.\n" +
+	"\x13has_quarantined_log\x18\x17 \x01(\bR\x11hasQuarantinedLog\x12\x1b\n" +
 	"\twall_time\x18\x18 \x01(\x03R\bwallTime\x12C\n" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x127\n" +

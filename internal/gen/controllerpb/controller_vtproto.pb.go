@@ -502,7 +502,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.UnrecordedRemovalAgeMs = m.UnrecordedRemovalAgeMs
 	r.IsDiskErased = m.IsDiskErased
 	r.CanEraseDisk = m.CanEraseDisk
-	r.HasSetAsideLog = m.HasSetAsideLog
+	r.HasQuarantinedLog = m.HasQuarantinedLog
 	r.WallTime = m.WallTime
 	r.SettingFlags = m.SettingFlags.CloneVT()
 	r.Latency = m.Latency.CloneVT()
@@ -2744,9 +2744,9 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.HasSetAsideLog {
+	if m.HasQuarantinedLog {
 		i--
-		if m.HasSetAsideLog {
+		if m.HasQuarantinedLog {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5087,7 +5087,7 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.CanEraseDisk {
 		n += 3
 	}
-	if m.HasSetAsideLog {
+	if m.HasQuarantinedLog {
 		n += 3
 	}
 	if m.WallTime != 0 {
@@ -9706,7 +9706,7 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			m.CanEraseDisk = bool(v != 0)
 		case 23:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasSetAsideLog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedLog", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9723,7 +9723,7 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasSetAsideLog = bool(v != 0)
+			m.HasQuarantinedLog = bool(v != 0)
 		case 24:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
@@ -17076,7 +17076,7 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.CanEraseDisk = bool(v != 0)
 		case 23:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasSetAsideLog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedLog", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -17093,7 +17093,7 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasSetAsideLog = bool(v != 0)
+			m.HasQuarantinedLog = bool(v != 0)
 		case 24:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)

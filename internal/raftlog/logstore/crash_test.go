@@ -78,11 +78,11 @@ func readState(store *Store) (modelState, error) {
 // workload applies random mutations to the store and to a history of model states.
 type workload struct {
 	*harness
-	random    *rand.Rand
-	history   []modelState // history[0] is known to be durable
-	lastTerm  uint64       // never reused, so index and term identify an entry
-	bootID    uint64
-	witnessed uint64 // the synced sequence of bootID
+	random   *rand.Rand
+	history  []modelState // history[0] is known to be durable
+	lastTerm uint64       // never reused, so index and term identify an entry
+	bootID   uint64
+	observed uint64 // the synced sequence of bootID
 }
 
 func newWorkload(h *harness, seed uint64) *workload {
@@ -181,8 +181,8 @@ func (w *workload) generateEntries(id uint64, group modelGroup) (entries []*raft
 // synced mutation. It returns an error only from Open or from a read.
 func (w *workload) recoverStore() error {
 	if w.store != nil {
-		w.bootID, w.witnessed = w.store.BootID(), w.store.SyncedSequence()
-		for len(w.history) > 1 && w.history[1].sequence <= w.witnessed {
+		w.bootID, w.observed = w.store.BootID(), w.store.SyncedSequence()
+		for len(w.history) > 1 && w.history[1].sequence <= w.observed {
 			w.history = w.history[1:]
 		}
 	}
@@ -194,8 +194,8 @@ func (w *workload) recoverStore() error {
 		w.store = nil
 		return err
 	}
-	if w.bootID != 0 && !w.store.ContainsPosition(w.bootID, w.witnessed) {
-		w.Fatalf("the boot history lacks synced sequence %d", w.witnessed)
+	if w.bootID != 0 && !w.store.ContainsPosition(w.bootID, w.observed) {
+		w.Fatalf("the boot history lacks synced sequence %d", w.observed)
 	}
 	description := actual.describe()
 	if !slices.ContainsFunc(w.history, func(state modelState) bool { return state.describe() == description }) {
