@@ -8,5 +8,5 @@
 - **Fix:** A replica reports whether committed entries wait for a read or for memory, and then receives no transfer. A leader
   whose entries wait for more than 400 ms transfers the leadership, even if it has not started to serve.
 - **Cost:** None measured.
-- **Tests:** `TestReplicaWithBlockedForkReceivesNoLeadership` and `TestElectedReplicaWithBlockedForkHandsOver` in
+- **Tests:** `TestReplicaWithBlockedSplitReceivesNoLeadership` and `TestElectedReplicaWithBlockedSplitHandsOver` in
   `test/simulation`.

@@ -7,4 +7,4 @@
 - **Fix:** A removed replica applies its committed entries before it is deleted. Waiting only for a started fork did not cover a
   restart.
 - **Cost:** A node that returns after its replicas have moved replays their logs before it deletes them.
-- **Test:** `TestRemovedReplicaForksBeforeItsDeletion` in `test/simulation`.
+- **Test:** `TestRemovedReplicaSplitsBeforeItsDeletion` in `test/simulation`.

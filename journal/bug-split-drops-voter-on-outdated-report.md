@@ -8,5 +8,5 @@
 - **Fix:** The node must repeat that answer for 5 s of uninterrupted contact. A node with a replica whose range still
   contains the right half reports that it may fork, and that answer does not count.
 - **Cost:** A right half has only two working replicas for as long as the third node's fork is blocked.
-- **Tests:** `TestVoterThatHasYetToForkStaysInRightHalf` in `test/simulation`, and
+- **Tests:** `TestVoterThatHasYetToSplitStaysInRightHalf` in `test/simulation`, and
   `TestVoterIsMissingOnlyAfterRepeatedReports` in `internal/replication`.

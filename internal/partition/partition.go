@@ -102,7 +102,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	if err != nil {
 		return err
 	}
-	p.forkSkippedSplits(manifest.Depth)
+	p.createSkippedHalves(manifest.Depth)
 	p.releaseState()
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
 	p.isPublicationPending = logentry.PrecedesPublication(manifest, index)
@@ -291,11 +291,11 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 	unpublished := p.memtables[slices.IndexFunc(p.memtables, func(table *session.Memtable) bool {
 		return !p.isPublished(table)
 	})]
-	if err := p.group.PrepareFork(unpublished.StartIndex, index); err != nil {
+	if err := p.group.PrepareSplit(unpublished.StartIndex, index); err != nil {
 		return err
 	}
 	p.setManifest(left)
-	p.group.Fork(right.FirstHash, index, membership.Members, unpublished.StartIndex, format.EncodeManifest(p.published))
+	p.group.Split(right.FirstHash, index, membership.Members, unpublished.StartIndex, format.EncodeManifest(p.published))
 	if child := p.manager.findPartition(right.FirstHash); child != nil && child.lineage.lastNumber == 0 {
 		child.inheritLineage(p)
 	}
@@ -310,13 +310,13 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 	return nil
 }
 
-// forkSkippedSplits creates the right halves of the splits between the applied manifest and depth.
-func (p *partition) forkSkippedSplits(depth uint32) {
+// createSkippedHalves creates the right halves of the splits between the applied manifest and depth.
+func (p *partition) createSkippedHalves(depth uint32) {
 	for manifest := p.manifest; manifest != nil && manifest.Depth < depth; {
 		left, right := format.SplitManifest(manifest, manifest.LogIndex)
 		manifest = right
 		if p.group.ID() < right.FirstHash {
-			p.group.ForkEmpty(right.FirstHash, left.LogIndex+1)
+			p.group.SplitEmpty(right.FirstHash, left.LogIndex+1)
 			manifest = left
 		}
 	}

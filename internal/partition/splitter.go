@@ -34,8 +34,8 @@ type splitter struct {
 	isProposed         bool
 }
 
-// MayFork implements replication.StateMachine. A group's ID is its first hash.
-func (p *partition) MayFork(childID uint64) bool { return p.containsHash(childID) }
+// MaySplit implements replication.StateMachine. A group's ID is its first hash.
+func (p *partition) MaySplit(childID uint64) bool { return p.containsHash(childID) }
 
 // getSealDelay returns the extension of the flush interval. A requested split waits until no memtable is sealed, which
 // would never be true if each flush took longer than the interval.

@@ -39,7 +39,7 @@ type Group struct {
 
 	checkpointIndex uint64
 	checkpointState []byte
-	forks           forks
+	splits          splits
 	// proposedIndex is the last index of a leader's log.
 	proposedIndex uint64
 	isAwake       bool
@@ -157,7 +157,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
 	g.appliedIndex = g.checkpointIndex
 	g.unverifiedQuorumStarts = unverifiedQuorumStarts{firstEntries: checkpoint.UnverifiedQuorumStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
-	g.forks = forks{entries: checkpoint.Forks}
+	g.splits = splits{entries: checkpoint.Splits}
 	g.failOnError(g.machine.Restore(g.checkpointIndex, checkpoint.State))
 }
 
@@ -214,7 +214,8 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 	if g.failOnError(err) {
 		g.checkpointIndex, g.checkpointState = index, state
 		g.log.Checkpoint(encodeCheckpoint(index, term, &rpb.Checkpoint{
-			Membership: g.membership, State: state, UnverifiedQuorumStarts: g.unverifiedQuorumStarts.firstEntries, Forks: g.forks.entries,
+			Membership: g.membership, State: state, UnverifiedQuorumStarts: g.unverifiedQuorumStarts.firstEntries,
+			Splits: g.splits.entries,
 		}))
 		g.host.options.Verifier.NoteCheckpoint(g.host.now)
 	}
@@ -306,7 +307,7 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 	if !g.mayStoreMessage(message) {
 		return
 	}
-	if message.GetType() == raftpb.MsgSnap && g.forkBeforeSnapshot(message.GetSnapshot()) {
+	if message.GetType() == raftpb.MsgSnap && g.splitBeforeSnapshot(message.GetSnapshot()) {
 		return // The leader repeats the snapshot.
 	}
 	_ = g.node.Step(message) // The only error is a response from a replica that has left the group.

@@ -6,7 +6,7 @@ import (
 )
 
 // A replica also learns of committed entries outside raft: of membership changes from reports and the cluster map,
-// and of forks from snapshots.
+// and of splits from snapshots.
 
 func (g *Group) containsEntry(term, index uint64) bool {
 	storedTerm, err := g.log.Term(index)
@@ -36,7 +36,7 @@ func (g *Group) commitKnownMembership() {
 }
 
 // reachesKnownMembership reports whether a log can contain the entry of the newest known membership. raft's own
-// comparison of logs does not imply that, because Group.ForkEmpty creates voters without their acknowledged entries.
+// comparison of logs does not imply that, because Group.SplitEmpty creates voters without their acknowledged entries.
 func (g *Group) reachesKnownMembership(candidate logEnd) bool {
 	return candidate.index >= g.getMembershipIndex() && candidate.term >= g.knownMembership.Term
 }

@@ -18,8 +18,8 @@ type logLoader struct {
 	applies messageQueue
 	// appends holds the nonempty queues, by the replica ID of the recipient.
 	appends map[uint64]*messageQueue
-	// forkEntries passes the entries from PrepareFork to Fork.
-	forkEntries []*raftpb.Entry
+	// splitEntries passes the entries from PrepareSplit to Split.
+	splitEntries []*raftpb.Entry
 }
 
 // loaderGroup is what a logLoader uses of its Group.

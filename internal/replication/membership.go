@@ -45,7 +45,7 @@ func HasQuorum(membership *rpb.Membership, isSelected func(*rpb.Member) bool) bo
 		hasMajorityWithout(membership.GetOutgoingReplicaId())
 }
 
-// HasSurplusVoter reports whether a move has yet to remove the replaced voter. A Fork must wait for that: the
+// HasSurplusVoter reports whether a move has yet to remove the replaced voter. A Split must wait for that: the
 // voter can be removed before it applies the entry, and the child would then count a replica that never exists.
 func (g *Group) HasSurplusVoter() bool { return g.GetVoterCount() > len(g.target.Nodes) }
 
@@ -81,7 +81,7 @@ func (g *Group) hasAppliedRemoval() bool {
 }
 
 // tryRemove deletes a replica that the membership at index excludes. It first lets the replica apply its committed
-// entries before index, because a group that one of them forks counts it as a voter. The callers repeat the attempt.
+// entries before index, because a group that one of them creates counts it as a voter. The callers repeat the attempt.
 func (g *Group) tryRemove(index uint64) bool {
 	if _, commitIndex := g.log.GetLastCommitted(); g.appliedIndex < min(commitIndex, index) {
 		return false

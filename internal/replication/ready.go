@@ -176,7 +176,7 @@ func (g *Group) handleSynced(responses []*raftpb.Message) {
 	}
 }
 
-// applyEntries returns false if it must be called again with message, after ErrForkPending.
+// applyEntries returns false if it must be called again with message, after ErrSplitPending.
 func (g *Group) applyEntries(message *raftpb.Message) bool {
 	entries := message.GetEntries()
 	for _, entry := range entries {
@@ -189,7 +189,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 			g.applyMembership(entry)
 		} else if len(entry.GetData()) > 0 {
 			err := g.machine.Apply(entry.GetIndex(), entry.GetData())
-			if errors.Is(err, ErrForkPending) {
+			if errors.Is(err, ErrSplitPending) {
 				g.appliedIndex--
 				return false
 			}

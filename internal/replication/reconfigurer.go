@@ -121,7 +121,7 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 		if report.IsReady && member.ReplicaId == r.successorID {
 			r.tryTransferToSuccessor(member)
 		}
-	} else if report.MayFork {
+	} else if report.MaySplit {
 		f.missingSince = 0
 	} else {
 		f.missingSince, f.missingUntil = max(cmp.Or(f.missingSince, r.host.Now()), p.contactStart), r.host.Now()

@@ -84,7 +84,7 @@ func (h *Host) sendReport(p *peer, groupID, round uint64) {
 		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
-		report.MayFork = h.mayFork(groupID)
+		report.MaySplit = h.maySplit(groupID)
 	}
 	frame := h.getFrame(p, true)
 	frame.Reports = append(frame.Reports, report)

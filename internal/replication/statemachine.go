@@ -13,8 +13,8 @@ type StateMachine interface {
 	Process()
 	// IsReady reports whether the replica could serve as leader.
 	IsReady() bool
-	// MayFork reports whether an entry that is not applied yet can create the group childID.
-	MayFork(childID uint64) bool
+	// MaySplit reports whether an entry that is not applied yet can create the group childID.
+	MaySplit(childID uint64) bool
 	Close()
 
 	EntryBuffer
@@ -43,11 +43,11 @@ type StateLoader interface {
 }
 
 // SmallState is embedded by a StateMachine whose checkpoint is its whole state: it has no buffer,
-// nothing to load and no forks.
+// nothing to load and no splits.
 type SmallState struct{}
 
 func (SmallState) IsDrained() bool             { return false }
-func (SmallState) MayFork(uint64) bool         { return false }
+func (SmallState) MaySplit(uint64) bool        { return false }
 func (SmallState) MayApply() bool              { return true }
 func (SmallState) GetBufferLimit() int64       { return 0 }
 func (SmallState) IsLoading() bool             { return false }

@@ -51,7 +51,7 @@ func (s *splitScenario) filterHalves(route link, frame *rpb.Frame) bool {
 	return s.filterFrame(route, frame)
 }
 
-// proposeSplit commits to the right half until A has sent the split entry, so that the fork has unflushed commits.
+// proposeSplit commits to the right half until A has sent the split entry, so that the split has unflushed commits.
 func (s *splitScenario) proposeSplit() {
 	s.commitToAllSessions()
 	s.a.process.Go(func() {
@@ -63,14 +63,14 @@ func (s *splitScenario) proposeSplit() {
 	}
 }
 
-// blockFork proposes the split, whose read of the WAL takes between 30 and 90 s on blocked.
-func (s *splitScenario) blockFork(blocked *machine) {
+// blockSplit proposes the split, whose read of the WAL takes between 30 and 90 s on blocked.
+func (s *splitScenario) blockSplit(blocked *machine) {
 	blocked.readLatency = time.Minute
 	s.proposeSplit()
 	s.sleep(time.Second)
 	blocked.readLatency = 0
 	if blocked.getReplica(rightHalfID) != nil {
-		s.fail("%s has forked, but the script depends on a blocked fork", blocked.address)
+		s.fail("%s has split, but the script depends on a blocked split", blocked.address)
 	}
 }
 
@@ -84,7 +84,7 @@ func (s *splitScenario) discardLeftLog(lagging *machine) {
 }
 
 // sendSnapshotsToFollowers commits the split with only C. Both followers are then sent a later snapshot of the left
-// half before they have forked, and no message of the right half.
+// half before they have split, and no message of the right half.
 func (s *splitScenario) sendSnapshotsToFollowers(isCommitKnown bool, editSnapshot func(*rpb.RaftMessage)) {
 	s.rightFilter = loseAllMessages
 	s.filter = func(_, to *machine, message *rpb.RaftMessage) bool {
@@ -93,7 +93,7 @@ func (s *splitScenario) sendSnapshotsToFollowers(isCommitKnown bool, editSnapsho
 		}
 		return !hasType(message, raftpb.MsgTimeoutNow) && (s.splitIndex == 0 || to != s.b)
 	}
-	s.blockFork(s.c)
+	s.blockSplit(s.c)
 	s.discardLeftLog(s.b)
 	s.filter = func(from, to *machine, message *rpb.RaftMessage) bool {
 		return !hasType(message, raftpb.MsgTimeoutNow) && from != s.c && to != s.c
@@ -117,7 +117,7 @@ func (s *splitScenario) sendSnapshotsToFollowers(isCommitKnown bool, editSnapsho
 
 // The commits before the split are on the disks of A and C only, so C must not discard them for a snapshot.
 func TestSnapshotDoesNotDiscardLogOfUnappliedSplit(t *testing.T) {
-	for name, isCommitKnown := range map[string]bool{"blocked fork": true, "unknown commit index": false} {
+	for name, isCommitKnown := range map[string]bool{"blocked split": true, "unknown commit index": false} {
 		t.Run(name, func(t *testing.T) {
 			runSplitScenario(t, func(s *splitScenario) {
 				s.sendSnapshotsToFollowers(isCommitKnown, func(*rpb.RaftMessage) {})
@@ -130,7 +130,7 @@ func TestSnapshotDoesNotDiscardLogOfUnappliedSplit(t *testing.T) {
 // The snapshots of release 0.3.0 do not name the splits, so both followers can start the right half empty.
 func TestEmptyReplicasOfRightHalfElectNoLeader(t *testing.T) {
 	runSplitScenario(t, func(s *splitScenario) {
-		s.sendSnapshotsToFollowers(false, s.removeForkPositions)
+		s.sendSnapshotsToFollowers(false, s.removeSplitPositions)
 		s.rightFilter = func(_, _ *machine, message *rpb.RaftMessage) bool {
 			message.Entries = nil
 			return true
@@ -150,7 +150,7 @@ func TestEmptyReplicasOfRightHalfElectNoLeader(t *testing.T) {
 	})
 }
 
-func (s *splitScenario) removeForkPositions(message *rpb.RaftMessage) {
+func (s *splitScenario) removeSplitPositions(message *rpb.RaftMessage) {
 	snapshot, checkpoint := &raftpb.Snapshot{}, &rpb.Checkpoint{}
 	err := proto.Unmarshal(message.Snapshot, snapshot)
 	if err == nil {
@@ -169,11 +169,11 @@ func (s *splitScenario) removeForkPositions(message *rpb.RaftMessage) {
 	}
 }
 
-func TestVoterThatHasYetToForkStaysInRightHalf(t *testing.T) {
+func TestVoterThatHasYetToSplitStaysInRightHalf(t *testing.T) {
 	for name, isCrashed := range map[string]bool{"running": false, "crashed": true} {
 		t.Run(name, func(t *testing.T) {
 			runSplitScenario(t, func(s *splitScenario) {
-				s.blockFork(s.c)
+				s.blockSplit(s.c)
 				if isCrashed {
 					defer s.c.holdDown(false)()
 				}
@@ -186,11 +186,11 @@ func TestVoterThatHasYetToForkStaysInRightHalf(t *testing.T) {
 	}
 }
 
-// The left half can be moved while the right half still needs the fork of C for its quorum.
-func TestRemovedReplicaForksBeforeItsDeletion(t *testing.T) {
+// The left half can be moved while the right half still needs the split of C for its quorum.
+func TestRemovedReplicaSplitsBeforeItsDeletion(t *testing.T) {
 	runSplitScenario(t, func(s *splitScenario) {
 		s.rightFilter = loseAllMessages
-		s.blockFork(s.c)
+		s.blockSplit(s.c)
 		removedID := s.c.getReplica(leftHalfID).ReplicaID()
 		s.startMove()
 		s.waitForState("the removal of C from the left half", func() bool {
@@ -200,13 +200,13 @@ func TestRemovedReplicaForksBeforeItsDeletion(t *testing.T) {
 		})
 		s.c.readLatency = 300 * time.Millisecond // C learns of its removal during the replay.
 		s.c.holdDown(false)()
-		s.waitForState("the fork of C", func() bool { return s.c.getReplica(rightHalfID) != nil })
+		s.waitForState("the split of C", func() bool { return s.c.getReplica(rightHalfID) != nil })
 		s.c.readLatency, s.rightFilter = 0, nil
 		s.waitForMoveEnd()
 	})
 }
 
-// requirePromptCommits requires a commit to each half, long before a blocked fork ends.
+// requirePromptCommits requires a commit to each half, long before a blocked split ends.
 func (s *splitScenario) requirePromptCommits() {
 	startTime := s.scheduler.Elapsed()
 	s.commitToAllSessions()
@@ -215,9 +215,9 @@ func (s *splitScenario) requirePromptCommits() {
 	}
 }
 
-func TestReplicaWithBlockedForkReceivesNoLeadership(t *testing.T) {
+func TestReplicaWithBlockedSplitReceivesNoLeadership(t *testing.T) {
 	runSplitScenario(t, func(s *splitScenario) {
-		s.blockFork(s.c)
+		s.blockSplit(s.c)
 		s.filter = func(_, to *machine, message *rpb.RaftMessage) bool {
 			if to == s.c && hasType(message, raftpb.MsgTimeoutNow) {
 				s.fail("the leadership was transferred to %s, which cannot apply entries", to.address)
@@ -233,7 +233,7 @@ func TestReplicaWithBlockedForkReceivesNoLeadership(t *testing.T) {
 	})
 }
 
-func TestElectedReplicaWithBlockedForkHandsOver(t *testing.T) {
+func TestElectedReplicaWithBlockedSplitHandsOver(t *testing.T) {
 	runSplitScenario(t, func(s *splitScenario) {
 		s.filter = func(_, _ *machine, message *rpb.RaftMessage) bool {
 			if s.splitIndex != 0 {
@@ -251,7 +251,7 @@ func TestElectedReplicaWithBlockedForkHandsOver(t *testing.T) {
 		s.filter = nil
 		s.requirePromptCommits()
 		if s.c.getReplica(rightHalfID) != nil {
-			s.fail("C has forked, but the script depends on a blocked fork")
+			s.fail("C has split, but the script depends on a blocked split")
 		}
 		s.c.readLatency = 0
 	})

@@ -23,18 +23,18 @@ import (
 type protocolStep string
 
 const (
-	noStep           protocolStep = ""
-	splitAppend      protocolStep = "append of a split"
-	splitCommit      protocolStep = "commit of a split"
-	membershipAppend protocolStep = "append of a membership change"
-	membershipCommit protocolStep = "commit of a membership change"
-	snapshotStep     protocolStep = "snapshot"
-	forkSnapshotStep protocolStep = "snapshot of a right half"
-	transferStep     protocolStep = "leadership transfer"
+	noStep            protocolStep = ""
+	splitAppend       protocolStep = "append of a split"
+	splitCommit       protocolStep = "commit of a split"
+	membershipAppend  protocolStep = "append of a membership change"
+	membershipCommit  protocolStep = "commit of a membership change"
+	snapshotStep      protocolStep = "snapshot"
+	splitSnapshotStep protocolStep = "snapshot of a right half"
+	transferStep      protocolStep = "leadership transfer"
 )
 
 var protocolSteps = []protocolStep{
-	splitAppend, splitCommit, membershipAppend, membershipCommit, snapshotStep, forkSnapshotStep, transferStep,
+	splitAppend, splitCommit, membershipAppend, membershipCommit, snapshotStep, splitSnapshotStep, transferStep,
 }
 
 var stepFaults = []fault{
@@ -157,7 +157,7 @@ func (i *stepFaultInjector) drawPlans() {
 		if step == membershipAppend || step == membershipCommit {
 			plan.skipCount = i.sim.random.IntN(24) // A move sends four entries to three followers, in several groups.
 		}
-		if step == forkSnapshotStep || i.sim.random.drawChance(0.6) { // That step occurs only after another fault.
+		if step == splitSnapshotStep || i.sim.random.drawChance(0.6) { // That step occurs only after another fault.
 			i.plans[step] = plan
 		}
 	}
@@ -251,7 +251,7 @@ func (i *stepFaultInjector) recognizeStep(message *rpb.RaftMessage) protocolStep
 	case messageType != raftpb.MsgSnap:
 		return noStep
 	case message.LearnerMembershipIndex == 0 && i.isReplicaEmpty(key):
-		return forkSnapshotStep
+		return splitSnapshotStep
 	}
 	return snapshotStep
 }

@@ -421,9 +421,9 @@ type ReplicaMetadata struct {
 	ReplicaId uint64                 `protobuf:"fixed64,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The index of the membership that named this replica when it was created.
 	CreationIndex uint64 `protobuf:"varint,2,opt,name=creation_index,json=creationIndex,proto3" json:"creation_index,omitempty"`
-	// The replica has already forked for every entry up to this index.
-	ForkIndex uint64 `protobuf:"varint,3,opt,name=fork_index,json=forkIndex,proto3" json:"fork_index,omitempty"`
-	// The group ID of the newest fork of this replica or its ancestors, or 0. Later forks have lower IDs.
+	// The replica has already split for every entry up to this index.
+	SplitIndex uint64 `protobuf:"varint,3,opt,name=split_index,json=splitIndex,proto3" json:"split_index,omitempty"`
+	// The group ID of the newest split of this replica or its ancestors, or 0. Later splits have lower IDs.
 	LastChildId uint64           `protobuf:"fixed64,4,opt,name=last_child_id,json=lastChildId,proto3" json:"last_child_id,omitempty"`
 	Exclusion   *ExclusionRecord `protobuf:"bytes,5,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	// The memberships of entries that were appended and may not be applied. The log may have lost these entries.
@@ -476,9 +476,9 @@ func (x *ReplicaMetadata) GetCreationIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaMetadata) GetForkIndex() uint64 {
+func (x *ReplicaMetadata) GetSplitIndex() uint64 {
 	if x != nil {
-		return x.ForkIndex
+		return x.SplitIndex
 	}
 	return 0
 }
@@ -693,8 +693,8 @@ type Checkpoint struct {
 	State      []byte      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// The first committed entry after each recent start of an unverified quorum, in log order.
 	UnverifiedQuorumStarts []*EntryPosition `protobuf:"bytes,4,rep,name=unverified_quorum_starts,json=unverifiedQuorumStarts,proto3" json:"unverified_quorum_starts,omitempty"`
-	// The entries at which this group has forked, in log order.
-	Forks         []*EntryPosition `protobuf:"bytes,5,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The entries at which this group has split, in log order.
+	Splits        []*EntryPosition `protobuf:"bytes,5,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,9 +757,9 @@ func (x *Checkpoint) GetUnverifiedQuorumStarts() []*EntryPosition {
 	return nil
 }
 
-func (x *Checkpoint) GetForks() []*EntryPosition {
+func (x *Checkpoint) GetSplits() []*EntryPosition {
 	if x != nil {
-		return x.Forks
+		return x.Splits
 	}
 	return nil
 }
@@ -1117,8 +1117,8 @@ type ReplicaReport struct {
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
 	IsApplyBlocked bool `protobuf:"varint,81,opt,name=is_apply_blocked,json=isApplyBlocked,proto3" json:"is_apply_blocked,omitempty"`
-	// Whether another replica on the node can still create the missing one by a fork.
-	MayFork       bool `protobuf:"varint,82,opt,name=may_fork,json=mayFork,proto3" json:"may_fork,omitempty"`
+	// Whether another replica on the node can still create the missing one by a split.
+	MaySplit      bool `protobuf:"varint,82,opt,name=may_split,json=maySplit,proto3" json:"may_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,9 +1258,9 @@ func (x *ReplicaReport) GetIsApplyBlocked() bool {
 	return false
 }
 
-func (x *ReplicaReport) GetMayFork() bool {
+func (x *ReplicaReport) GetMaySplit() bool {
 	if x != nil {
-		return x.MayFork
+		return x.MaySplit
 	}
 	return false
 }
@@ -1530,13 +1530,13 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
 	"\x13incoming_replica_id\x18\x04 \x01(\x06R\x11incomingReplicaId\x12.\n" +
 	"\x13outgoing_replica_id\x18\x05 \x01(\x06R\x11outgoingReplicaId\x12\"\n" +
-	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xac\x02\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xae\x02\n" +
 	"\x0fReplicaMetadata\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12%\n" +
-	"\x0ecreation_index\x18\x02 \x01(\x04R\rcreationIndex\x12\x1d\n" +
-	"\n" +
-	"fork_index\x18\x03 \x01(\x04R\tforkIndex\x12\"\n" +
+	"\x0ecreation_index\x18\x02 \x01(\x04R\rcreationIndex\x12\x1f\n" +
+	"\vsplit_index\x18\x03 \x01(\x04R\n" +
+	"splitIndex\x12\"\n" +
 	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\x12?\n" +
 	"\texclusion\x18\x05 \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\x12O\n" +
 	"\x14appended_memberships\x18\x06 \x03(\v2\x1c.qcommit.internal.MembershipR\x13appendedMemberships\"\x9e\x01\n" +
@@ -1562,7 +1562,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x05OFFER\x10\x00\x12\x10\n" +
 	"\fOFFER_STORED\x10\x01\x12\x0f\n" +
 	"\vEND_REQUEST\x10\x02\x12\x14\n" +
-	"\x10END_CONFIRMATION\x10\x03\"\x99\x02\n" +
+	"\x10END_CONFIRMATION\x10\x03\"\x9b\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
@@ -1570,8 +1570,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"membership\x18\x02 \x01(\v2\x1c.qcommit.internal.MembershipR\n" +
 	"membership\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12Y\n" +
-	"\x18unverified_quorum_starts\x18\x04 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x16unverifiedQuorumStarts\x125\n" +
-	"\x05forks\x18\x05 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x05forks\"9\n" +
+	"\x18unverified_quorum_starts\x18\x04 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x16unverifiedQuorumStarts\x127\n" +
+	"\x06splits\x18\x05 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x06splits\"9\n" +
 	"\rEntryPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"C\n" +
@@ -1599,7 +1599,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12(\n" +
-	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xa4\x05\n" +
+	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xa6\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1621,8 +1621,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x0epending_voters\x18\x11 \x03(\v2\x18.qcommit.internal.MemberR\rpendingVoters\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
-	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
-	"\bmay_fork\x18R \x01(\bR\amayForkB\b\n" +
+	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x1b\n" +
+	"\tmay_split\x18R \x01(\bR\bmaySplitB\b\n" +
 	"\x06_roundJ\x04\b\v\x10\x0f\"\xcf\a\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
@@ -1696,7 +1696,7 @@ var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	0,  // 4: qcommit.internal.ExclusionMessage.type:type_name -> qcommit.internal.ExclusionMessage.Type
 	5,  // 5: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
 	10, // 6: qcommit.internal.Checkpoint.unverified_quorum_starts:type_name -> qcommit.internal.EntryPosition
-	10, // 7: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
+	10, // 7: qcommit.internal.Checkpoint.splits:type_name -> qcommit.internal.EntryPosition
 	11, // 8: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
 	5,  // 9: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
 	2,  // 10: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position

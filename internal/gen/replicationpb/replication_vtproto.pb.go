@@ -137,7 +137,7 @@ func (m *ReplicaMetadata) CloneVT() *ReplicaMetadata {
 	r := new(ReplicaMetadata)
 	r.ReplicaId = m.ReplicaId
 	r.CreationIndex = m.CreationIndex
-	r.ForkIndex = m.ForkIndex
+	r.SplitIndex = m.SplitIndex
 	r.LastChildId = m.LastChildId
 	r.Exclusion = m.Exclusion.CloneVT()
 	if rhs := m.AppendedMemberships; rhs != nil {
@@ -222,12 +222,12 @@ func (m *Checkpoint) CloneVT() *Checkpoint {
 		}
 		r.UnverifiedQuorumStarts = tmpContainer
 	}
-	if rhs := m.Forks; rhs != nil {
+	if rhs := m.Splits; rhs != nil {
 		tmpContainer := make([]*EntryPosition, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Forks = tmpContainer
+		r.Splits = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -361,7 +361,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.IsLogVerified = m.IsLogVerified
 	r.IsLoading = m.IsLoading
 	r.IsApplyBlocked = m.IsApplyBlocked
-	r.MayFork = m.MayFork
+	r.MaySplit = m.MaySplit
 	if rhs := m.ObservedPositions; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -797,8 +797,8 @@ func (m *ReplicaMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x21
 	}
-	if m.ForkIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkIndex))
+	if m.SplitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitIndex))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -986,9 +986,9 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Forks) > 0 {
-		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Forks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Splits) > 0 {
+		for iNdEx := len(m.Splits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Splits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1334,9 +1334,9 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayFork {
+	if m.MaySplit {
 		i--
-		if m.MayFork {
+		if m.MaySplit {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1835,8 +1835,8 @@ func (m *ReplicaMetadata) SizeVT() (n int) {
 	if m.CreationIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationIndex))
 	}
-	if m.ForkIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkIndex))
+	if m.SplitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitIndex))
 	}
 	if m.LastChildId != 0 {
 		n += 9
@@ -1937,8 +1937,8 @@ func (m *Checkpoint) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Forks) > 0 {
-		for _, e := range m.Forks {
+	if len(m.Splits) > 0 {
+		for _, e := range m.Splits {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2118,7 +2118,7 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.IsApplyBlocked {
 		n += 3
 	}
-	if m.MayFork {
+	if m.MaySplit {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2891,9 +2891,9 @@ func (m *ReplicaMetadata) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForkIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitIndex", wireType)
 			}
-			m.ForkIndex = 0
+			m.SplitIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2903,7 +2903,7 @@ func (m *ReplicaMetadata) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ForkIndex |= uint64(b&0x7F) << shift
+				m.SplitIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3432,7 +3432,7 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3459,8 +3459,8 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Forks = append(m.Forks, &EntryPosition{})
-			if err := m.Forks[len(m.Forks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Splits = append(m.Splits, &EntryPosition{})
+			if err := m.Splits[len(m.Splits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4502,7 +4502,7 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			m.IsApplyBlocked = bool(v != 0)
 		case 82:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayFork", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaySplit", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4519,7 +4519,7 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.MayFork = bool(v != 0)
+			m.MaySplit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5740,9 +5740,9 @@ func (m *ReplicaMetadata) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForkIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitIndex", wireType)
 			}
-			m.ForkIndex = 0
+			m.SplitIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5752,7 +5752,7 @@ func (m *ReplicaMetadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ForkIndex |= uint64(b&0x7F) << shift
+				m.SplitIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6278,7 +6278,7 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6305,8 +6305,8 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Forks = append(m.Forks, &EntryPosition{})
-			if err := m.Forks[len(m.Forks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Splits = append(m.Splits, &EntryPosition{})
+			if err := m.Splits[len(m.Splits)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7339,7 +7339,7 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsApplyBlocked = bool(v != 0)
 		case 82:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayFork", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaySplit", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7356,7 +7356,7 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.MayFork = bool(v != 0)
+			m.MaySplit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

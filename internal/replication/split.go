@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+)
+
+// ErrSplitPending is returned by Group.PrepareSplit. StateMachine.Apply returns it before it changes any
+// state, and later receives the same entry again.
+var ErrSplitPending = errors.New("the entries of a split are being read")
+
+// splits follows the entries at which a group splits. The quorum that commits such an entry may have the only copies of
+// the child's log, so a replica that holds the entry discards its log only after it has split.
+type splits struct {
+	// entries holds the applied ones, and those of the checkpoint, in log order.
+	entries []*rpb.EntryPosition
+	// committedIndex is that of the newest one that is known to be in the log, or 0.
+	committedIndex uint64
+}
+
+// splitBeforeSnapshot commits the splits of snapshot that the log contains, and reports whether any is not applied yet.
+func (g *Group) splitBeforeSnapshot(snapshot *raftpb.Snapshot) bool {
+	checkpoint, _ := decodeCheckpoint(snapshot.GetData()) // Group.restore reports the error.
+	for _, entry := range checkpoint.GetSplits() {
+		if g.containsEntry(entry.Term, entry.Index) {
+			g.splits.committedIndex = max(g.splits.committedIndex, entry.Index)
+		}
+	}
+	g.commitEntry(g.splits.committedIndex)
+	return g.splits.committedIndex > g.appliedIndex
+}
+
+func (g *Group) recordSplit(index uint64) {
+	term, err := g.log.Term(index)
+	isRecorded := slices.ContainsFunc(g.splits.entries, func(entry *rpb.EntryPosition) bool {
+		return entry.Index == index
+	})
+	if g.failOnError(err) && !isRecorded {
+		g.splits.entries = append(g.splits.entries, &rpb.EntryPosition{Term: term, Index: index})
+	}
+}
+
+// maySplit reports whether a local replica can still create the group childID.
+func (h *Host) maySplit(childID uint64) bool {
+	return slices.ContainsFunc(h.sortedGroups, func(g *Group) bool { return g.machine.MaySplit(childID) })
+}
+
+// PrepareSplit returns nil once the entries for a Split with these indexes are in memory, and
+// ErrSplitPending until then.
+func (g *Group) PrepareSplit(startIndex, index uint64) error {
+	g.splits.committedIndex = max(g.splits.committedIndex, index)
+	prepared := g.logLoader.splitEntries
+	if index <= g.metadata.SplitIndex || len(prepared) > 0 && prepared[len(prepared)-1].GetIndex() == index {
+		return nil
+	}
+	entries, err := logstore.MemoryStorage{Group: g.log}.Entries(startIndex+1, index+1, math.MaxUint64)
+	if err != nil || !logstore.NeedsLoad(entries) {
+		g.logLoader.splitEntries = entries
+		return err
+	}
+	g.startLoad(&g.logLoader.applies, entries, func(loaded []*raftpb.Entry) { g.logLoader.splitEntries = loaded })
+	return ErrSplitPending
+}
+
+// Split creates the group childID from a copy of this replica's log up to index, the entry being
+// applied. The child has the given members and replays that log from state at startIndex, which are
+// valid arguments for Checkpoint. PrepareSplit must have returned nil.
+func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex uint64, state []byte) {
+	membership := &rpb.Membership{Index: index, Members: members}
+	g.recordSplit(index)
+	if index <= g.metadata.SplitIndex {
+		return
+	}
+	entries := g.logLoader.splitEntries
+	g.logLoader.splitEntries = nil
+	if findMember(membership, g.replicaID) != nil && g.host.groups[childID] == nil {
+		startTerm, err := g.log.Term(startIndex)
+		if !g.failOnError(err) {
+			return
+		}
+		child := g.host.loadGroup(g.host.options.Log.CreateGroup(childID, logstore.GroupState{
+			Metadata: encode(&rpb.ReplicaMetadata{
+				ReplicaId: g.replicaID, CreationIndex: index, SplitIndex: index, LastChildId: g.metadata.LastChildId,
+			}),
+			Snapshot:  buildSnapshot(startIndex, startTerm, membership, state),
+			HardState: &raftpb.HardState{Term: new(entries[len(entries)-1].GetTerm()), Commit: &index},
+			Entries:   entries,
+		}))
+		// An entry that predates this boot may have split before, on a disk that was then rolled back.
+		if g.rejoinCheck.MayPredateBoot(index) {
+			child.rejoinCheck.start(false)
+		}
+		child.rejoinCheck.isLogUnverified = g.rejoinCheck.isLogUnverified
+		if g.isLeading {
+			child.election.deadline = g.host.now
+		} else {
+			child.election.extendDeadline(timeouts.LeaderSilence / 2)
+		}
+	}
+	g.metadata.SplitIndex, g.metadata.LastChildId = index, childID
+	g.log.SetMetadata(encode(g.metadata))
+}
+
+// SplitEmpty creates the group childID without a log, for a split at or after index that a snapshot
+// has skipped. The child's membership may name this replica as a voter. It has never voted there, and
+// Group.reachesKnownMembership protects the entries that it acknowledged in this group, so it can start empty.
+// Without it, the child would have only two replicas.
+func (g *Group) SplitEmpty(childID, index uint64) {
+	if g.metadata.LastChildId != 0 && childID >= g.metadata.LastChildId {
+		return
+	}
+	if g.host.groups[childID] == nil {
+		g.host.createEmptyReplica(childID, g.replicaID, index, !g.rejoinCheck.MayPredateBoot(index))
+	}
+	g.metadata.LastChildId = childID
+	g.log.SetMetadata(encode(g.metadata))
+}
