@@ -175,5 +175,6 @@ func (sim *simulatedCluster) failBesideDeadNode(target *machine) {
 		// The position records then reveal nothing.
 		sim.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("witness/")} }
 		inject(true)
+		sim.store.intercept = nil
 	})
 }
