@@ -16,7 +16,6 @@ import (
 const (
 	// refreshHedgeDelay is how long a node has to return the routes before the next is asked too.
 	refreshHedgeDelay = 100 * time.Millisecond
-	refreshTimeout    = 3 * time.Second
 )
 
 // dialer opens connections and fetches partition maps. It is constant while in use, and needs no mutex.
@@ -31,7 +30,7 @@ type dialer struct {
 // connect returns a connection that closes when ctx ends. Only a node of the cluster with clusterID accepts it.
 func (d *dialer) connect(ctx context.Context, key streamKey, clusterID uint64) (*connection, error) {
 	hello := d.hello.CloneVT()
-	hello.ClusterId = clusterID
+	hello.ClusterId, hello.Address = clusterID, key.address
 	socket, err := d.dialNode(ctx, key.address, hello)
 	if err != nil {
 		return nil, err
@@ -69,7 +68,7 @@ func (d *dialer) fetchRoutes(ctx context.Context, cluster clusterIdentity, disco
 	}
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.endpoints, discovered))))
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan routesResult, len(addresses))
 	var messages []string

@@ -9,8 +9,6 @@ import (
 
 const (
 	sweepInterval = 25 * time.Millisecond
-	// handshakeTimeout does not depend on a call: a handshake takes several round trips, and serves later calls too.
-	handshakeTimeout = 2 * timeouts.MaxPingInterval
 )
 
 // trackLocked adds call to the pending calls. One periodic sweep replaces a timer per call, and
@@ -55,23 +53,18 @@ func (call *call) getPingInterval() time.Duration {
 func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
 	s.recordNewInput()
 	interval := s.pingInterval
-	if s.connection == nil {
-		interval = handshakeTimeout
-	}
 	switch {
 	case s.failure != nil:
 		if now.After(s.redialTime) {
 			delete(c.streams, s.streamKey)
 		}
-	case s.inFlightCount == 0 && s.connection != nil:
+	case s.inFlightCount == 0 || s.connection == nil:
 	case s.silenceStart.IsZero():
 		s.silenceStart = now
 	case now.Sub(s.silenceStart) < interval:
 	case s.isPingOutstanding:
-		failure := newUnavailableError("%s: no answer to a ping or handshake within %v", s.address, interval)
-		if s.connection != nil {
-			c.closeIdleStreamsLocked(s.silenceStart, failure)
-		}
+		failure := newUnavailableError("%s: no answer to a ping within %v", s.address, interval)
+		c.closeIdleStreamsLocked(s.silenceStart, failure)
 		c.failStreamLocked(s, failure)
 	default:
 		s.isPingDue, s.isPingOutstanding, s.silenceStart = true, true, now

@@ -1,6 +1,9 @@
 package qcommitv1
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // CountNodes returns the number of distinct addresses in x, which may be nil.
 func (x *Routes) CountNodes() int {
@@ -11,6 +14,11 @@ func (x *Routes) CountNodes() int {
 		}
 	}
 	return len(addresses)
+}
+
+// HasAddress reports whether a partition has a replica at address. x may be nil.
+func (x *Routes) HasAddress(address string) bool {
+	return slices.ContainsFunc(x.GetRoutes(), func(r *Route) bool { return slices.Contains(r.Addresses, address) })
 }
 
 // FindRoute returns the route that contains hash, or nil. x may be nil.

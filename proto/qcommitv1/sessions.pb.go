@@ -9,11 +9,12 @@
 package qcommitv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2068,7 +2069,10 @@ type Hello struct {
 	// Only from a gateway: the name of the token whose requests it forwards on this connection.
 	TokenName string `protobuf:"bytes,4,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// Unless 0, a node that does not belong to this cluster refuses the connection with UNAVAILABLE.
-	ClusterId     uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The address from a route that the client has dialed. A node refuses the connection with UNAVAILABLE if its
+	// partition map has this address for another node.
+	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2136,6 +2140,13 @@ func (x *Hello) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *Hello) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type Error struct {
@@ -2610,7 +2621,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\x12<\n" +
-	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutesJ\x04\b\x02\x10\x03R\freplica_acks\"\xa7\x01\n" +
+	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutesJ\x04\b\x02\x10\x03R\freplica_acks\"\xc1\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
 	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\x12!\n" +
@@ -2618,7 +2629,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x18\x04 \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"\x88\x02\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x88\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.qcommit.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

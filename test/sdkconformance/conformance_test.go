@@ -128,6 +128,8 @@ func (r *runner) changeCluster(s step) {
 			identity := fakecluster.Identity{ClusterID: s.ReplaceNodes.ClusterID, OriginID: s.ReplaceNodes.OriginID}
 			cluster.ReplaceWithForeignNode(nodeIndex, identity)
 		}
+	case s.MisrouteConnection != nil:
+		cluster.MisrouteConnection(s.MisrouteConnection.From, s.MisrouteConnection.To)
 	case s.RestoreCluster:
 		cluster.Restore()
 	case s.RequireToken != "":

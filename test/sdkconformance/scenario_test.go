@@ -41,8 +41,9 @@ type step struct {
 		ClusterID uint64 `yaml:"cluster_id"`
 		OriginID  uint64 `yaml:"origin_id"`
 	} `yaml:"replace_nodes"`
-	RestoreCluster bool   `yaml:"restore_cluster"`
-	RequireToken   string `yaml:"require_token"`
+	MisrouteConnection *struct{ From, To int } `yaml:"misroute_connection"`
+	RestoreCluster     bool                    `yaml:"restore_cluster"`
+	RequireToken       string                  `yaml:"require_token"`
 
 	// ExpectTraffic checks the traffic since the last such step.
 	ExpectTraffic *expectedTraffic `yaml:"expect_traffic"`

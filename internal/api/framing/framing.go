@@ -2,13 +2,10 @@
 package framing
 
 import (
-	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -106,54 +103,4 @@ func ReadRequestMagic(source io.Reader) (isRelayRequest bool, err error) {
 		return false, fmt.Errorf("magic is %q, expected %q", magic, Magic)
 	}
 	return string(magic) == relayMagic, nil
-}
-
-// Dial connects to a node and returns its answer to hello. tlsConfig is nil for a plain connection. ctx
-// bounds only the handshake. A node's refusal is a *pb.Error.
-func Dial(
-	ctx context.Context, address string, tlsConfig *tls.Config, hello *pb.Hello,
-) (net.Conn, *pb.ResponseBatch, error) {
-	return dialWithRequest(ctx, address, tlsConfig, AppendFrame([]byte(Magic), hello))
-}
-
-// DialRelay connects a node to the node at address, through the one at relayAddress.
-func DialRelay(
-	ctx context.Context, relayAddress, address string, tlsConfig *tls.Config, hello *pb.Hello,
-) (net.Conn, error) {
-	request := AppendFrame(AppendFrame([]byte(relayMagic), hello), &pb.Route{LeaderAddress: address})
-	socket, _, err := dialWithRequest(ctx, relayAddress, tlsConfig, request)
-	return socket, err
-}
-
-func dialWithRequest(
-	ctx context.Context, address string, tlsConfig *tls.Config, request []byte,
-) (net.Conn, *pb.ResponseBatch, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	connection, helloResponse := socket, new(pb.ResponseBatch)
-	if tlsConfig != nil {
-		tlsConfig = tlsConfig.Clone()
-		if tlsConfig.ServerName == "" {
-			tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
-		}
-		_, _ = socket.Write(request[:len(Magic)]) // The next write fails too.
-		connection, request = tls.Client(socket, tlsConfig), request[len(Magic):]
-	}
-	if _, err = connection.Write(request); err == nil {
-		err = ReadMagic(connection)
-	}
-	if err == nil {
-		err = ReadMessage(connection, maxHelloResponseSize, helloResponse)
-	}
-	if err == nil && helloResponse.Error == nil {
-		return connection, helloResponse, nil
-	}
-	socket.Close()
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrHandshake, err)
-	}
-	return nil, nil, helloResponse.Error
 }

@@ -52,3 +52,10 @@ func (c *Cluster) Restore() {
 		c.CloseConnections(nodeIndex)
 	}
 }
+
+// MisrouteConnection closes the connections of the node fromIndex. The next connection to its address reaches the node
+// toIndex, as after a stale name resolution.
+func (c *Cluster) MisrouteConnection(fromIndex, toIndex int) {
+	c.update(func() { c.nodes[fromIndex].nextReceiver = c.nodes[toIndex] })
+	c.CloseConnections(fromIndex)
+}

@@ -1,6 +1,7 @@
 package fakecluster
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -20,6 +21,8 @@ type node struct {
 	// foreignIdentity is nil unless the node belongs to another cluster.
 	foreignIdentity *Identity
 	connections     []*connection
+	// nextReceiver, if set, gets the next connection to the address of this node.
+	nextReceiver *node
 }
 
 func startNode(cluster *Cluster, index int, listener net.Listener) *node {
@@ -41,8 +44,11 @@ func (n *node) acceptConnections(ctx context.Context, listener net.Listener) {
 			return
 		}
 		context.AfterFunc(ctx, func() { socket.Close() })
-		accepted := &connection{node: n, socket: socket}
-		n.cluster.update(func() { n.connections = append(n.connections, accepted) })
+		accepted := &connection{socket: socket}
+		n.cluster.update(func() {
+			accepted.node, n.nextReceiver = cmp.Or(n.nextReceiver, n), nil
+			accepted.node.connections = append(accepted.node.connections, accepted)
+		})
 		go accepted.serve()
 	}
 }
@@ -82,6 +88,8 @@ func (n *node) answerHello(hello *pb.Hello) *pb.ResponseBatch {
 		return nil
 	case hello.ClusterId != 0 && hello.ClusterId != routes.ClusterId:
 		return &pb.ResponseBatch{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "another cluster")}
+	case hello.Address != "" && hello.Address != c.Addresses[n.index]:
+		return &pb.ResponseBatch{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "another node")}
 	case c.token != "" && hello.Token != c.token:
 		return &pb.ResponseBatch{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "unknown token")}
 	case hello.RequestsRoutes:

@@ -42,3 +42,9 @@
     - replace_nodes: {nodes: [1, 2], cluster_id: 9, origin_id: 1}
     - run: {operation: read, timeout_ms: 3000, error: unavailable}
     - expect_traffic: {nodes: []}
+
+- name: a connection that leads to another node is not kept
+  steps:
+    - misroute_connection: {from: 0, to: 1}
+    - run: {message: m}
+    - run: {operation: read, messages: [m]}
