@@ -184,7 +184,8 @@ func TestSessionThatTheBucketLacksOrHasRecreatedNeedsASelection(t *testing.T) {
 		session := &Session{ID: "a", KeptEndIndex: test.head.NextIndex}
 		session.addRecord(1, &record)
 		for index, selection := range selections {
-			if cause := selection.DescribeSkip(session, test.stored, manifest); (cause != "") != (index < test.skipCount) {
+			cause := selection.DescribeSkip(session, test.stored, manifest)
+			if (cause != "") != (index < test.skipCount) {
 				t.Errorf("%s with %+v: DescribeSkip = %q", name, selection, cause)
 			}
 		}

@@ -66,7 +66,8 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 
 func validateEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) error {
 	switch {
-	case edit == nil || edit.Generation != manifest.Generation || keyspace.GetRange(edit) != keyspace.GetRange(manifest):
+	case edit == nil || edit.Generation != manifest.Generation ||
+		keyspace.GetRange(edit) != keyspace.GetRange(manifest):
 		return fmt.Errorf("it is for range %v of generation %d, expected range %v of generation %d",
 			keyspace.GetRange(edit), edit.GetGeneration(), keyspace.GetRange(manifest), manifest.Generation)
 	case logIndex <= manifest.LogIndex:

@@ -8,8 +8,8 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
-// checkSourceCluster refuses a source with a new cluster ID unless isConfirmed. A cluster that was restored in a copy of
-// the store, beside the running original, is indistinguishable from one that has replaced the original.
+// checkSourceCluster refuses a source with a new cluster ID unless isConfirmed. A cluster that was restored in a copy
+// of the store, beside the running original, is indistinguishable from one that has replaced the original.
 func checkSourceCluster(
 	ctx context.Context, repository objstore.Store, entries []*catalogEntry, source bucket.Ownership, isConfirmed bool,
 ) error {

@@ -27,7 +27,7 @@ type FeedOptions struct {
 	// Format applies to the files in OutputDirectory.
 	Format       Format
 	AllowsResync bool
-	// LastBatch is the last batch of which the consumer has taken a record, 0 before the first, or nil if it is unknown.
+	// LastBatch is the last batch of which the consumer has taken a record, 0 before the first, or nil if unknown.
 	LastBatch *int64
 	// BatchSize is the size as JSON lines from which a batch ends with its current session. 0 selects the default.
 	BatchSize int
