@@ -38,7 +38,11 @@ func runLostIndexScenario(t *testing.T, test func(s *scenario)) {
 func TestLostIndexFileWithoutManifestCopyStopsNoFlush(t *testing.T) {
 	runLostIndexScenario(t, func(s *scenario) {
 		s.commitToAllSessions()
-		s.requireSuccess(s.flushSessions("", 1))
+		startTime := s.main.Elapsed()
+		s.waitUntil("a flush", func() error { return s.flushSessions("", 1) })
+		if duration := s.main.Elapsed() - startTime; duration > 10*time.Second {
+			s.fail("the flush took %v of virtual time, expected at most 10 s", duration)
+		}
 	})
 }
 
