@@ -68,3 +68,5 @@ after a restart while one node is down. docs/guarantees.md states the limit.
 
 The model has a fixed membership and one group. Membership changes and splits during a rejoin are
 covered only by the simulation.
+
+[exclusion-model.md](exclusion-model.md) describes the later model, which removed both limits.
