@@ -3,7 +3,7 @@ package partition
 import "time"
 
 // publicationRepair schedules scrub.Node.RepairPublication for one flusher. It runs once per checkInterval, because the
-// flushes of other nodes can require this partition's last publication, and sooner if a flush of this node has missed it.
+// flushes of other nodes can require this partition's last publication, and sooner if a local flush has missed it.
 type publicationRepair struct {
 	isRunning bool
 	dueAt     time.Duration
