@@ -71,7 +71,7 @@ func generateNumbers(count int) (numbers []string) {
 
 // generateLargeMessage returns an incompressible message for the largeWrites class.
 func generateLargeMessage(prefix string) string {
-	data := make([]byte, largeCommitSize)
+	data := make([]byte, 64<<10) // This size selects the connection for large commits.
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	return prefix + string(data)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
+	"github.com/qcommit/qcommit/internal/router"
 )
 
 // ReadPages returns the pages of a read. Limit and LastCount apply to all pages together. The pages
@@ -43,7 +44,7 @@ func (r *pageReader) startPrefetch(ctx context.Context) {
 	request, prefetched := r.Request, make(chan *ReadResponse, 1)
 	r.prefetched = prefetched
 	go func() {
-		page, _ := r.client.readEncodedPage(ctx, request) // receivePage repeats a read that failed.
+		page, _ := r.client.router.ReadEncodedPage(ctx, request) // receivePage repeats a read that failed.
 		prefetched <- page
 	}()
 }
@@ -60,7 +61,7 @@ func (r *pageReader) receivePage(ctx context.Context) (*ReadResponse, error) {
 		}
 		r.mayPrefetch = false
 	}
-	return r.client.readEncodedPage(ctx, r.Request)
+	return r.client.router.ReadEncodedPage(ctx, r.Request)
 }
 
 func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {
@@ -71,7 +72,7 @@ func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {
 	if r.mayPrefetch && len(page.Payloads) > 0 && page.HasMore && !r.IsLimitReached {
 		r.startPrefetch(ctx)
 	}
-	return decodePage(r.Request.SessionId, page)
+	return router.DecodePage(r.Request.SessionId, page)
 }
 
 // ListAll returns every session whose ID starts with prefix, sorted by ID. It ends after an error.

@@ -123,7 +123,10 @@ func TestWatch(t *testing.T) {
 	isPolling := make(chan struct{}, 1)
 	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
 		if request.Read.GetWaitMs() > 0 {
-			notify(isPolling)
+			select {
+			case isPolling <- struct{}{}:
+			default:
+			}
 		}
 		return execute()
 	})

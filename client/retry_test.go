@@ -151,9 +151,5 @@ func TestCallOrderUnderRandomFaults(t *testing.T) {
 			t.Errorf("session %s differs from its completions", sessionID)
 		}
 	}
-	waitUntil(t, "the client holds no request state", func() bool {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return len(c.writeQueues) == 0 && c.pending.isEmpty()
-	})
+	waitUntil(t, "the client holds no request state", c.router.IsIdle)
 }

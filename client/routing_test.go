@@ -20,22 +20,3 @@ func TestFallbackAddressesFollowFailedGateways(t *testing.T) {
 	c := newClient(t, Options{GetRoutes: func() *pb.Routes { return routes }, Timeout: 20 * time.Second})
 	mustCommit(t, c, newCommit("s", "a"))
 }
-
-func TestOverlappingConnectKeepsTheBoundCluster(t *testing.T) {
-	routes := fakecluster.Start(t, 1).GetRoutes()
-	var c *Client
-	var fetchCount uint64
-	c = newClient(t, Options{GetRoutes: func() *pb.Routes {
-		fetchCount++
-		result := &pb.Routes{Routes: routes.Routes, ClusterId: fetchCount, OriginId: fetchCount}
-		if fetchCount == 1 {
-			if err := c.Connect(t.Context()); err != nil {
-				t.Error(err)
-			}
-		}
-		return result
-	}})
-	if err := c.Connect(t.Context()); err != nil || c.getCluster().id != 2 {
-		t.Errorf("cluster = %v, error = %v; expected cluster 2, which answered first", c.getCluster(), err)
-	}
-}

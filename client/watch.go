@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
+	"github.com/qcommit/qcommit/internal/router"
 )
 
 // watchPollDuration is the duration of each long poll of a watch.
@@ -52,7 +53,7 @@ func (c *Client) watchPages(
 				"history; resume the watch from a cursor", request.GetFromIndex())
 		}
 		if refusal != nil {
-			yield(nil, newRequestError(refusal))
+			yield(nil, router.NewRequestError(refusal))
 			return
 		}
 		for !position.IsLimitReached {

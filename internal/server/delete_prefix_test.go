@@ -16,7 +16,7 @@ func TestPrefixDeleteIsAuthorizedAndAuditedInEveryProtocol(t *testing.T) {
 	const prefix = "t/private/"
 	tenant := []string{"Authorization", "Bearer " + f.tokens["tenant"]}
 	unary := pb.NewSessionsClient(f.dial(f.tokens["tenant"]))
-	sdk, err := client.New(client.Options{Endpoints: []string{f.grpcAddress}, TLS: f.tls, Token: f.tokens["tenant"]})
+	sdk, err := client.New(client.Options{GetRoutes: f.getRoutes, TLS: f.tls, Token: f.tokens["tenant"]})
 	requireNoError(t, err)
 	defer sdk.Close()
 

@@ -19,6 +19,7 @@ var layers = [][]string{
 	{"platform", "network", "admission", "gen", "keyspace"},
 	{"api", "raftlog", "objstore"},
 	{"node/buffer"},
+	{"router"},
 	{"replication", "storage", "security", "client"},
 	{"session"},
 	{"partition", "server", "transfer", "devtools", "node/rollback"},

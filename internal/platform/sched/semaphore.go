@@ -50,6 +50,17 @@ func (s *Semaphore) Acquire(ctx context.Context, weight int64) error {
 	return ctx.Err()
 }
 
+// TryAcquire takes weight units if Acquire would not block, and reports whether it did.
+func (s *Semaphore) TryAcquire(weight int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isAvailable := len(s.waiters) == 0 && s.fitsLocked(weight)
+	if isAvailable {
+		s.used += weight
+	}
+	return isAvailable
+}
+
 // Release returns weight units.
 func (s *Semaphore) Release(weight int64) {
 	s.mutex.Lock()

@@ -1,8 +1,9 @@
-package client
+package router
 
 import (
 	"sync"
 
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -12,8 +13,8 @@ const maxInlineReportCount = 8
 
 // resultReporter runs the callbacks of completed calls, one at a time and in completion order.
 type resultReporter struct {
-	capacity   *capacity
-	goroutines *sync.WaitGroup
+	capacity *capacity
+	tasks    *sched.Group
 
 	// mutex is that of the client, and guards the fields below. A callback runs without it.
 	mutex *sync.Mutex
@@ -34,13 +35,14 @@ func (r *resultReporter) startReporterLocked() {
 		return
 	}
 	r.isReporting = true
-	r.goroutines.Go(func() {
+	r.tasks.Go(func() error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		for len(r.completed) > 0 {
 			r.reportCompletedLocked()
 		}
 		r.isReporting = false
+		return nil
 	})
 }
 
@@ -78,7 +80,7 @@ func (r *resultReporter) reportCompletedLocked() {
 
 func reportResult(completed *call) {
 	if completed.callback == nil {
-		close(completed.done)
+		completed.done.Notify()
 		return
 	}
 	completed.callback(completed.response.GetCommit(), completed.err)

@@ -1,10 +1,11 @@
-package client
+package router
 
 import (
 	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // queue holds the incomplete writes to one session in call order, or a single read. The writes take
@@ -29,39 +30,39 @@ type queue struct {
 	// success, so that a long queue is not resent whole for every refusal.
 	window int
 	// retryTime is the earliest time of the next send, and lastError the reason.
-	retryTime time.Time
-	lastError *Error
+	retryTime time.Duration
+	lastError *pb.Error
 	// isDelayed is set while a timer will resume the queue, and isWaitingForLeader while a partition will.
 	isDelayed, isWaitingForLeader bool
 }
 
 func (q *queue) isSuspended() bool { return q.isDelayed || q.isWaitingForLeader }
 
-func (c *Client) enqueueLocked(call *call) {
+func (d *dispatcher) enqueueLocked(call *call) {
 	var q *queue
-	if c.isQueuedBySession(call) {
-		q = c.writeQueues[call.sessionID]
+	if d.isQueuedBySession(call) {
+		q = d.writeQueues[call.sessionID]
 	}
 	if q == nil {
-		if last := len(c.freeQueues) - 1; last >= 0 {
-			q, c.freeQueues = c.freeQueues[last], c.freeQueues[:last]
+		if last := len(d.freeQueues) - 1; last >= 0 {
+			q, d.freeQueues = d.freeQueues[last], d.freeQueues[:last]
 			*q = queue{}
 		} else {
 			q = new(queue)
 		}
 		q.calls = q.initialCalls[:0]
-		if c.isQueuedBySession(call) {
-			c.writeQueues[call.sessionID] = q
+		if d.isQueuedBySession(call) {
+			d.writeQueues[call.sessionID] = q
 		}
 	}
 	call.queue, q.calls = q, append(q.calls, call)
-	c.advanceLocked(q)
+	d.advanceLocked(q)
 }
 
 // advanceLocked completes and sends whatever the invariants allow.
-func (c *Client) advanceLocked(q *queue) {
+func (d *dispatcher) advanceLocked(q *queue) {
 	for len(q.calls) > 0 && q.calls[0].state == callSucceeded {
-		c.dequeueLocked(q, 0)
+		d.dequeueLocked(q, 0)
 	}
 	if q.isRecovering {
 		if q.inFlightCount > 0 {
@@ -69,8 +70,8 @@ func (c *Client) advanceLocked(q *queue) {
 		}
 		q.sendIndex, q.isRecovering = 0, false
 	}
-	if q.sendIndex < len(q.calls) && !q.isSuspended() && !c.isClosed {
-		c.sendLocked(q)
+	if q.sendIndex < len(q.calls) && !q.isSuspended() && !d.isClosed {
+		d.sendLocked(q)
 	}
 }
 
@@ -91,7 +92,7 @@ func (q *queue) getPrecedingCommitIDs(index int) (commitIDs []string, ok bool) {
 }
 
 // dequeueLocked removes and completes q.calls[index].
-func (c *Client) dequeueLocked(q *queue, index int) {
+func (d *dispatcher) dequeueLocked(q *queue, index int) {
 	call := q.calls[index]
 	if index == 0 {
 		q.calls[0], q.calls = nil, q.calls[1:]
@@ -101,27 +102,27 @@ func (c *Client) dequeueLocked(q *queue, index int) {
 	if index < q.sendIndex {
 		q.sendIndex--
 	}
-	if len(q.calls) == 0 && c.isQueuedBySession(call) {
-		delete(c.writeQueues, call.sessionID)
+	if len(q.calls) == 0 && d.isQueuedBySession(call) {
+		delete(d.writeQueues, call.sessionID)
 	}
 	if len(q.calls) == 0 && !q.isSuspended() {
-		c.freeQueues = append(c.freeQueues, q)
+		d.freeQueues = append(d.freeQueues, q)
 	}
-	c.completeLocked(call)
+	d.completeLocked(call)
 }
 
 // sendLocked starts attempts from q.sendIndex on, or makes q wait for its retry time or a leader.
-func (c *Client) sendLocked(q *queue) {
-	now := time.Now()
-	if now.Before(q.retryTime) {
+func (d *dispatcher) sendLocked(q *queue) {
+	now := d.runtime.Elapsed()
+	if now < q.retryTime {
 		q.isDelayed = true
-		c.runAfter(q.retryTime.Sub(now), func() {
+		d.runAfter(q.retryTime-now, func() {
 			q.isDelayed = false
-			c.advanceLocked(q)
+			d.advanceLocked(q)
 		})
 		return
 	}
-	target := c.partitions.findPartition(q.calls[0].hash)
+	target := d.partitions.findPartition(q.calls[0].hash)
 	for ; q.sendIndex < len(q.calls); q.sendIndex++ {
 		call := q.calls[q.sendIndex]
 		if call.state != callWaiting {
@@ -139,16 +140,16 @@ func (c *Client) sendLocked(q *queue) {
 			return
 		}
 		if target.sendAllowance == 0 {
-			c.waitForLeaderLocked(target, q, now)
+			d.waitForLeaderLocked(target, q, now)
 			return
 		}
 		if target.sendAllowance != unlimited {
 			target.sendAllowance--
 		}
-		s := c.getStreamLocked(key)
+		s := d.streams.getStreamLocked(key)
 		q.stream = s
 		q.inFlightCount++
-		c.startAttemptLocked(call, s, now)
+		d.startAttemptLocked(call, s, now)
 		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
 	}
 }
@@ -156,9 +157,9 @@ func (c *Client) sendLocked(q *queue) {
 func (q *queue) startRecovery() { q.isRecovering, q.window = true, 1 }
 
 // failLocked completes call, which has no attempt in flight. An error does not wait for earlier calls.
-func (c *Client) failLocked(call *call, err error) {
+func (d *dispatcher) failLocked(call *call, err error) {
 	q := call.queue
 	call.response, call.err = nil, err
-	c.dequeueLocked(q, slices.Index(q.calls, call))
-	c.advanceLocked(q)
+	d.dequeueLocked(q, slices.Index(q.calls, call))
+	d.advanceLocked(q)
 }

@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"context"
@@ -7,8 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/platform/median"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -21,8 +22,6 @@ const (
 	// socket's buffer always takes. That costs less than waking the sender.
 	maxInlineCount = 3
 	maxInlineBytes = 12 << 10
-	// redialDelay is the time between the failure of a stream and the next connection that no call needs.
-	redialDelay = time.Second
 )
 
 // streamClass selects one of the connections to a node. Each class has its own TCP connection, so
@@ -43,14 +42,16 @@ type streamKey struct {
 // stream is one connection and what waits to be sent on it. It is replaced after a failure.
 type stream struct {
 	streamKey
-	cancel  context.CancelFunc
-	hasWork chan struct{}
+	dispatcher *dispatcher
+	cancelDial context.CancelFunc
+	hasWork    sched.Signal
 
 	// sendMutex is acquired before the client's mutex. It guards batch and the sending side of connection.
 	sendMutex sync.Mutex
 	batch     pb.RequestBatch
-	// connection is nil until it is established.
-	connection *connection
+	// connection is nil until handshakeTime.
+	connection    Connection
+	handshakeTime time.Duration
 
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
@@ -66,105 +67,83 @@ type stream struct {
 	watchedHashes map[uint64]bool
 	unsentWatches []*pb.Route
 	// lastInputTime is when a sweep last found new input.
-	lastInputTime time.Time
+	lastInputTime time.Duration
 	// silenceStart is zero, or when a sweep found the stream waiting for input or pinged it.
-	silenceStart      time.Time
+	silenceStart      time.Duration
 	pingInterval      time.Duration
 	hasReceived       bool
 	isPingDue         bool
 	isPingOutstanding bool
 	// failure is nil while the stream is usable.
-	failure    *Error
-	redialTime time.Time
+	failure    *pb.Error
+	redialTime time.Duration
 }
 
-// getOptionalStreamLocked returns a stream for watches, or nil if address has just failed.
-func (c *Client) getOptionalStreamLocked(address string, now time.Time) *stream {
-	key := streamKey{address, smallWrites}
-	if s := c.streams[key]; s != nil && now.Before(s.redialTime) {
-		return nil
-	}
-	return c.getStreamLocked(key)
-}
-
-// getStreamLocked returns a stream that has not failed, and may still be connecting.
-func (c *Client) getStreamLocked(key streamKey) *stream {
-	if s := c.streams[key]; s != nil && s.failure == nil {
-		return s
-	}
-	ctx, cancel := context.WithCancel(c.lifetime)
-	s := &stream{streamKey: key, cancel: cancel, hasWork: make(chan struct{}, 1), watchedHashes: map[uint64]bool{}}
-	s.silenceStart, s.isPingOutstanding = time.Now(), true // The handshake counts as the first ping.
-	c.streams[key] = s
-	clusterID := c.cluster.id
-	c.goroutines.Go(func() {
-		err := c.runStream(ctx, s, clusterID)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.failStreamLocked(s, convertConnectionError(key.address, err))
-	})
-	return s
-}
-
-// runStream connects and receives until the stream fails.
-func (c *Client) runStream(ctx context.Context, s *stream, clusterID uint64) error {
-	connection, err := c.dialer.connect(ctx, s.streamKey, clusterID)
-	if c.options.DialFallback != nil && errors.Is(err, framing.ErrHandshake) {
-		if socket, fallbackError := c.options.DialFallback(ctx, s.address); fallbackError == nil {
-			connection, err = newConnection(ctx, socket, s.class), nil
-		}
-	}
+// runReceiver connects and receives until the stream fails.
+func (s *stream) runReceiver(ctx context.Context, clusterID uint64) error {
+	d := s.dispatcher
+	connection, err := d.dialer.connect(ctx, s.streamKey, clusterID)
 	if err != nil {
 		return err
 	}
-	c.mutex.Lock()
-	s.connection = connection
-	c.mutex.Unlock()
-	c.goroutines.Go(func() { c.runSender(ctx, s) })
+	if !s.tryAdoptConnection(connection) {
+		connection.Close()
+		return nil
+	}
+	d.startTask(s.runSender)
 	for batch := new(pb.ResponseBatch); ; {
-		if err := connection.receiveBatch(batch); err != nil {
+		if err := connection.ReceiveBatch(batch); err != nil {
 			return err
+		} else if batch.Error != nil {
+			return batch.Error
 		}
-		c.mutex.Lock()
+		d.mutex.Lock()
 		s.hasReceived = true
-		c.results.runAndReportLocked(func() { c.handleBatchLocked(s, batch) })
-		c.mutex.Unlock()
+		d.results.runAndReportLocked(func() { d.handleBatchLocked(s, batch) })
+		d.mutex.Unlock()
 		clear(batch.Responses)
 		*batch = pb.ResponseBatch{Responses: batch.Responses[:0]}
 	}
 }
 
-// runSender sends everything that is waiting. A batch is whatever accumulated during the previous send
-// and, on a busy stream, during getCoalescingDelay.
-func (c *Client) runSender(ctx context.Context, s *stream) {
-	timer := time.NewTimer(coalescingDelay)
-	for lastSendTime := time.Now(); ; lastSendTime = time.Now() {
-		select {
-		case <-s.hasWork:
-		case <-ctx.Done():
-			return
-		}
-		if delay := c.getCoalescingDelay(s, lastSendTime); delay > 0 {
-			timer.Reset(delay)
-			select {
-			case <-s.hasWork:
-			case <-timer.C:
-			}
-			timer.Stop()
+// tryAdoptConnection returns false if s has failed during the handshake.
+func (s *stream) tryAdoptConnection(connection Connection) bool {
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	if s.failure == nil {
+		s.connection, s.handshakeTime = connection, s.dispatcher.runtime.Elapsed()
+	}
+	return s.failure == nil
+}
+
+// runSender sends everything that is waiting, until the stream fails. A batch is whatever accumulated during the
+// previous send and, on a busy stream, during the coalescing delay.
+func (s *stream) runSender() {
+	d := s.dispatcher
+	for hasFailed := false; !hasFailed; {
+		lastSendTime := d.runtime.Elapsed()
+		s.hasWork.Wait(context.Background(), sched.NoTimeout)
+		d.mutex.Lock()
+		delay := s.getCoalescingDelayLocked(lastSendTime)
+		d.mutex.Unlock()
+		if delay > 0 {
+			s.hasWork.Wait(context.Background(), delay)
 		}
 		s.sendMutex.Lock()
-		c.mutex.Lock()
-		c.sendAndUnlock(s)
+		d.mutex.Lock()
+		hasFailed = s.failure != nil
+		s.sendAndUnlock()
 	}
 }
 
 // sendAndUnlock releases the client's mutex, sends one batch, and releases s.sendMutex.
-func (c *Client) sendAndUnlock(s *stream) {
+func (s *stream) sendAndUnlock() {
+	d := s.dispatcher
 	defer s.sendMutex.Unlock()
-	isDue := c.fillBatchLocked(s, &s.batch)
-	c.mutex.Unlock()
+	isDue := s.failure == nil && s.fillBatchLocked(&s.batch)
+	d.mutex.Unlock()
 	if isDue {
-		_ = s.connection.sendBatch(&s.batch) // A failed send also fails the receive, which has the reason.
+		_ = s.connection.SendBatch(&s.batch) // A failed send also fails the receive, which has the reason.
 	}
 	for _, request := range s.batch.Requests {
 		*request = pb.Request{}
@@ -178,21 +157,23 @@ func (s *stream) tryStartInlineSendLocked() bool {
 }
 
 // fillBatchLocked moves unsent attempts into batch, whose Requests it reuses, and reports whether to send it.
-func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
+func (s *stream) fillBatchLocked(batch *pb.RequestBatch) bool {
+	d := s.dispatcher
 	requests := batch.Requests[:0]
 	batch.Requests, batch.WatchedRoutes, batch.CanceledIds = requests, nil, nil
 	if s.isPingDue {
 		s.isPingDue = false
-		notify(s.hasWork)
+		s.hasWork.Notify()
 		return true
 	}
 	if len(s.unsentWatches) > 0 {
-		batch.WatchedRoutes, s.unsentWatches = &pb.Routes{Routes: s.unsentWatches, HasGateways: c.hasGateways}, nil
+		batch.WatchedRoutes = &pb.Routes{Routes: s.unsentWatches, HasGateways: d.refresher.hasGateways}
+		s.unsentWatches = nil
 	}
 	batch.CanceledIds, s.canceledIDs = s.canceledIDs, nil
-	takenCount, size, now := 0, 0, time.Now()
+	takenCount, size, now := 0, 0, d.runtime.Elapsed()
 	for ; takenCount < len(s.unsentIDs) && len(requests) < maxBatchCount && size < maxBatchSize; takenCount++ {
-		call := c.pending.findAttempt(s.unsentIDs[takenCount])
+		call := d.pending.findAttempt(s.unsentIDs[takenCount])
 		if call == nil {
 			continue
 		}
@@ -207,41 +188,45 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 	}
 	s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount)
 	if len(s.unsentIDs) > 0 {
-		notify(s.hasWork)
+		s.hasWork.Notify()
 	}
 	batch.Requests = requests
 	return len(requests) > 0 || batch.WatchedRoutes != nil || len(batch.CanceledIds) > 0
 }
 
 // failStreamLocked closes s and retries its attempts in submission order.
-func (c *Client) failStreamLocked(s *stream, failure *Error) {
+func (d *dispatcher) failStreamLocked(s *stream, failure *pb.Error) {
 	if s.failure != nil {
 		return
 	}
-	s.cancel()
-	s.failure, s.unsentIDs, s.redialTime = failure, nil, time.Now().Add(redialDelay)
+	s.cancelDial()
+	s.hasWork.Notify()
+	if s.connection != nil {
+		d.startTask(s.connection.Close)
+	}
+	s.failure, s.unsentIDs, s.redialTime = failure, nil, d.runtime.Elapsed()+timeouts.WatchRedialDelay
 	// A node checks the token before it reads a request, and a retry would not change the answer.
 	isRefused := isAccessError(failure) && !s.hasReceived
-	for _, call := range c.pending.filter(func(call *call) bool {
+	for _, call := range d.pending.filter(func(call *call) bool {
 		return call.state == callInFlight && call.attempt.stream == s
 	}) {
 		switch {
 		case call.state != callInFlight || call.attempt.stream != s:
 			// The processing of an earlier call has ended this attempt.
 		case isRefused:
-			c.handleResponseLocked(call, &pb.Response{Error: failure})
+			d.handleResponseLocked(call, &pb.Response{Error: failure})
 		default:
-			c.failOverLocked(call, failure)
+			d.failOverLocked(call, failure)
 			call.abandonAttemptLocked()
-			c.retryFailedAttemptLocked(call, failure)
+			d.retryFailedAttemptLocked(call, failure)
 		}
 	}
 }
 
 // convertConnectionError returns an access error for a refused token, and UNAVAILABLE for any other failure
 // of a connection to address.
-func convertConnectionError(address string, err error) *Error {
-	if refusal, _ := errors.AsType[*Error](err); isAccessError(refusal) {
+func convertConnectionError(address string, err error) *pb.Error {
+	if refusal, _ := errors.AsType[*pb.Error](err); isAccessError(refusal) {
 		return pb.NewError(refusal.Code, "%s: %s", address, refusal.Message)
 	}
 	return newUnavailableError("%s: %v", address, err)

@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"cmp"
@@ -21,12 +21,12 @@ type partition struct {
 	leader string
 	// isLeaderGuessed is set from a failure until a response or an announcement.
 	isLeaderGuessed bool
-	watchTime       time.Time
+	watchTime       time.Duration
 
 	// failureCount counts the nodes that have failed since the last one that served the partition.
 	failureCount     int
-	firstFailureTime time.Time
-	lastError        *Error
+	firstFailureTime time.Duration
+	lastError        *pb.Error
 	nextReplicaIndex int
 	// sendAllowance is the number of attempts that may start. The other queues are in waitingQueues, in arrival order.
 	sendAllowance int
@@ -64,19 +64,19 @@ func (t *partitionTable) splitPartition(left *partition, hash uint64) {
 }
 
 // applyRoutesLocked merges routes, which may be nil or stale, into the partition table. They replace no leader.
-func (c *Client) applyRoutesLocked(routes ...*pb.Route) {
+func (d *dispatcher) applyRoutesLocked(routes ...*pb.Route) {
 	var changed []*partition
 	for _, route := range routes {
 		if len(route.GetAddresses()) == 0 || route.FirstHash > route.LastHash {
 			continue
 		}
 		for _, hash := range [...]uint64{route.FirstHash, route.LastHash + 1} { // An overflow gives the boundary 0.
-			if left := c.partitions.findPartition(hash); left.firstHash != hash {
-				c.partitions.splitPartition(left, hash)
+			if left := d.partitions.findPartition(hash); left.firstHash != hash {
+				d.partitions.splitPartition(left, hash)
 				changed = append(changed, left)
 			}
 		}
-		for _, target := range c.partitions.findPartitions(route.FirstHash, route.LastHash) {
+		for _, target := range d.partitions.findPartitions(route.FirstHash, route.LastHash) {
 			target.addresses = route.Addresses
 			if len(route.FallbackAddresses) > 0 { // An announcement has none.
 				target.fallbackAddresses = route.FallbackAddresses
@@ -90,6 +90,6 @@ func (c *Client) applyRoutesLocked(routes ...*pb.Route) {
 	}
 	// A waiting queue now has a route, or may belong to the other half of a split.
 	for _, target := range changed {
-		c.resumeLocked(target, target.sendAllowance)
+		d.resumeLocked(target, target.sendAllowance)
 	}
 }

@@ -1,24 +1,25 @@
-package client
+package router
 
 import (
 	"context"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // capacity bounds the incomplete calls by count and by bytes.
 type capacity struct {
+	runtime  sched.Runtime
 	maxCount int
 	maxBytes int64
 	// weights holds maxBytes. A call takes at least minCallWeight, which bounds the count.
-	weights       *semaphore.Weighted
+	weights       *sched.Semaphore
 	minCallWeight int64
 }
 
-func newCapacity(maxCount int, maxBytes int64) *capacity {
+func newCapacity(runtime sched.Runtime, maxCount int, maxBytes int64) *capacity {
 	return &capacity{
-		maxCount: maxCount, maxBytes: maxBytes,
-		weights: semaphore.NewWeighted(maxBytes), minCallWeight: max(maxBytes/int64(maxCount), 1),
+		runtime: runtime, maxCount: maxCount, maxBytes: maxBytes,
+		weights: sched.NewSemaphore(runtime, maxBytes), minCallWeight: max(maxBytes/int64(maxCount), 1),
 	}
 }
 
@@ -31,7 +32,7 @@ func (c *capacity) acquireWeight(ctx context.Context, call *call) error {
 	if c.weights.TryAcquire(call.weight) {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, call.deadline)
+	ctx, cancel := sched.WithTimeout(ctx, c.runtime, call.deadline-c.runtime.Elapsed())
 	defer cancel()
 	if err := c.weights.Acquire(ctx, call.weight); err != nil {
 		return call.newInterruptionError(

@@ -1,4 +1,4 @@
-package client
+package router
 
 import "sync"
 
@@ -15,51 +15,51 @@ type inbox struct {
 
 // post passes call to its queue, in order, and returns false if the client is closed. On an idle
 // client the calling goroutine does that itself, which adds no latency.
-func (c *Client) post(call *call) bool {
+func (d *dispatcher) post(call *call) bool {
 	isBlocking := call.callback == nil
-	c.inbox.mutex.Lock()
-	if c.inbox.isClosed {
-		c.inbox.mutex.Unlock()
+	d.inbox.mutex.Lock()
+	if d.inbox.isClosed {
+		d.inbox.mutex.Unlock()
 		return false
 	}
-	c.inbox.calls = append(c.inbox.calls, call)
-	hadDrainer := c.inbox.hasDrainer
-	c.inbox.hasDrainer = true
-	c.inbox.mutex.Unlock()
+	d.inbox.calls = append(d.inbox.calls, call)
+	hadDrainer := d.inbox.hasDrainer
+	d.inbox.hasDrainer = true
+	d.inbox.mutex.Unlock()
 	if hadDrainer {
 		return true
 	}
-	if c.mutex.TryLock() {
-		c.drainAndUnlock(isBlocking)
-		if c.inbox.releaseIfEmpty() {
+	if d.mutex.TryLock() {
+		d.drainAndUnlock(isBlocking)
+		if d.inbox.releaseIfEmpty() {
 			return true
 		}
 	}
-	go c.runDrainer()
+	d.runtime.Go(d.runDrainer)
 	return true
 }
 
 // drainAndUnlock drains the inbox. A caller that waits anyway also sends, if that cannot block.
-func (c *Client) drainAndUnlock(isBlocking bool) {
-	c.isPosting = isBlocking
-	c.drainInboxLocked()
-	s := c.postedStream
-	c.isPosting, c.postedStream = false, nil
+func (d *dispatcher) drainAndUnlock(isBlocking bool) {
+	d.isPosting = isBlocking
+	d.drainInboxLocked()
+	s := d.postedStream
+	d.isPosting, d.postedStream = false, nil
 	if s != nil && s.tryStartInlineSendLocked() {
-		c.sendAndUnlock(s)
+		s.sendAndUnlock()
 		return
 	}
-	c.mutex.Unlock()
+	d.mutex.Unlock()
 	if s != nil {
-		notify(s.hasWork)
+		s.hasWork.Notify()
 	}
 }
 
-func (c *Client) runDrainer() {
-	for isEmpty := false; !isEmpty; isEmpty = c.inbox.releaseIfEmpty() {
-		c.mutex.Lock()
-		c.drainInboxLocked()
-		c.mutex.Unlock()
+func (d *dispatcher) runDrainer() {
+	for isEmpty := false; !isEmpty; isEmpty = d.inbox.releaseIfEmpty() {
+		d.mutex.Lock()
+		d.drainInboxLocked()
+		d.mutex.Unlock()
 	}
 }
 
@@ -77,13 +77,13 @@ func (i *inbox) close() {
 	i.isClosed = true
 }
 
-func (c *Client) drainInboxLocked() {
-	c.inbox.mutex.Lock()
-	c.drained, c.inbox.calls = c.inbox.calls, c.drained[:0]
-	c.inbox.mutex.Unlock()
-	for _, call := range c.drained {
-		c.trackLocked(call)
-		c.enqueueLocked(call)
+func (d *dispatcher) drainInboxLocked() {
+	d.inbox.mutex.Lock()
+	d.drained, d.inbox.calls = d.inbox.calls, d.drained[:0]
+	d.inbox.mutex.Unlock()
+	for _, call := range d.drained {
+		d.trackLocked(call)
+		d.enqueueLocked(call)
 	}
-	clear(c.drained)
+	clear(d.drained)
 }

@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"cmp"
@@ -7,113 +7,114 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // fanOutParallelism bounds the concurrent partition requests of one List or Flush.
 const fanOutParallelism = 128
 
-// hashRange has inclusive bounds.
-type hashRange struct{ first, last uint64 }
-
 // visitPartitions calls visit concurrently until the calls have covered every hash once. visit
 // covers a prefix of its range, less than all of it after a split, and returns the last hash covered.
-func (c *Client) visitPartitions(
-	ctx context.Context, visit func(context.Context, hashRange) (lastHash uint64, err error),
+func (r *Router) visitPartitions(
+	ctx context.Context, visit func(context.Context, keyspace.Range) (lastHash uint64, err error),
 ) error {
-	for remaining := []hashRange{{0, math.MaxUint64}}; len(remaining) > 0; {
-		ranges := c.divideRanges(remaining)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for remaining := []keyspace.Range{keyspace.AllHashes}; len(remaining) > 0; {
+		ranges := r.divideRanges(remaining)
 		lastHashes := make([]uint64, len(ranges))
-		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(fanOutParallelism)
-		for index, hashes := range ranges {
-			group.Go(func() (err error) {
-				lastHashes[index], err = visit(groupContext, hashes)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+		var firstError error
+		var failure sync.Once
+		if sched.RunConcurrently(r.dispatcher.runtime, fanOutParallelism, len(ranges), func(index int) (err error) {
+			if lastHashes[index], err = visit(ctx, ranges[index]); err != nil {
+				// The calls that this cancels can return before this one.
+				failure.Do(func() { firstError = err })
+				cancel()
+			}
 			return err
+		}) != nil {
+			return firstError
 		}
 		remaining = nil
 		for index, hashes := range ranges {
-			if lastHashes[index] < hashes.last {
-				remaining = append(remaining, hashRange{lastHashes[index] + 1, hashes.last})
+			if lastHashes[index] < hashes.Last {
+				remaining = append(remaining, keyspace.Range{
+					First: lastHashes[index] + 1, Last: hashes.Last,
+				})
 			}
 		}
 		if len(remaining) > 0 {
 			// Without the new boundaries, the rest of a split range would be visited sequentially.
-			c.mutex.Lock()
-			c.refreshRoutesLocked(time.Now(), minRefreshInterval)
-			c.mutex.Unlock()
+			r.dispatcher.mutex.Lock()
+			r.dispatcher.refresher.refreshRoutesLocked(r.dispatcher.runtime.Elapsed(), timeouts.MinMapRefreshInterval)
+			r.dispatcher.mutex.Unlock()
 		}
 	}
 	return nil
 }
 
 // divideRanges cuts ranges at the known partition boundaries.
-func (c *Client) divideRanges(ranges []hashRange) (divided []hashRange) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (r *Router) divideRanges(ranges []keyspace.Range) (divided []keyspace.Range) {
+	r.dispatcher.mutex.Lock()
+	defer r.dispatcher.mutex.Unlock()
 	for _, hashes := range ranges {
-		for _, target := range c.partitions.findPartitions(hashes.first, hashes.last) {
-			divided = append(divided, hashRange{max(hashes.first, target.firstHash), min(hashes.last, target.lastHash)})
+		for _, target := range r.dispatcher.partitions.findPartitions(hashes.First, hashes.Last) {
+			divided = append(divided, keyspace.Range{
+				First: max(hashes.First, target.firstHash), Last: min(hashes.Last, target.lastHash),
+			})
 		}
 	}
 	return divided
 }
 
-// Flush returns when all earlier acknowledged changes of the session, or of every session if
-// SessionId is empty, are published in the bucket.
-func (c *Client) Flush(ctx context.Context, request *FlushRequest) (*FlushResponse, error) {
+// Flush implements client.Client.Flush.
+func (r *Router) Flush(ctx context.Context, request *pb.FlushRequest) (*pb.FlushResponse, error) {
 	var err error
 	if request.SessionId == "" {
-		err = c.visitPartitions(ctx, func(ctx context.Context, hashes hashRange) (uint64, error) {
-			return c.flushPartition(ctx, hashes.first, "")
+		err = r.visitPartitions(ctx, func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
+			return r.flushPartition(ctx, hashes.First, "")
 		})
 	} else if details := backend.ValidateSessionID(request.SessionId); details != nil {
-		err = newRequestError(details)
+		err = NewRequestError(details)
 	} else {
-		_, err = c.flushPartition(ctx, uint64(keyspace.HashSessionID(request.SessionId)), request.SessionId)
+		_, err = r.flushPartition(ctx, uint64(keyspace.HashSessionID(request.SessionId)), request.SessionId)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &FlushResponse{}, nil
+	return &pb.FlushResponse{}, nil
 }
 
-func (c *Client) flushPartition(ctx context.Context, hash uint64, sessionID string) (lastHash uint64, err error) {
-	response, err := c.execute(ctx, &call{
+func (r *Router) flushPartition(ctx context.Context, hash uint64, sessionID string) (lastHash uint64, err error) {
+	response, err := r.dispatcher.execute(ctx, &call{
 		request:   pb.Request{FlushPartition: &pb.FlushPartitionRequest{FirstHash: hash}},
 		sessionID: sessionID, hash: hash, class: reads,
 	})
 	return response.GetFlushPartition().GetLastHash(), err
 }
 
-// List returns one page of sessions, sorted by ID unless Order is set. The response has a Cursor if there may be more.
-// Behind many deleted sessions, a page with a Cursor can be short or empty.
-func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse, error) {
+// List implements client.Client.List.
+func (r *Router) List(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
 	if err := backend.ValidateList(request.Prefix, request.Limit); err != nil {
-		return nil, newRequestError(err)
+		return nil, NewRequestError(err)
 	}
 	afterKey, refusal := backend.ParseListCursor(request.Order, request.Cursor)
 	if refusal != nil {
-		return nil, newRequestError(refusal)
+		return nil, NewRequestError(refusal)
 	}
 	limit := int(cmp.Or(request.Limit, backend.DefaultListLimit))
-	response := &ListResponse{Cursor: afterKey}
+	response := &pb.ListResponse{Cursor: afterKey}
 	for {
-		round, err := c.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions), 0)
-		isRecent := request.Order == OrderRecent
+		round, err := r.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions), 0)
+		isRecent := request.Order == pb.ListOrder_LIST_ORDER_RECENT
 		if err == nil && isRecent && round.lastKey != "" && len(round.sessions) < limit {
 			// A page by recency is one round, because a session that changes between two would be in neither.
-			round, err = c.listAfter(ctx, request, response.Cursor, limit, limit)
+			round, err = r.listAfter(ctx, request, response.Cursor, limit, limit)
 		}
 		if err != nil {
 			return nil, err
@@ -131,22 +132,22 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse,
 	}
 }
 
-func getSortKey(session *SessionSummary) string { return session.SortPrefix + session.SessionId }
+func getSortKey(session *pb.SessionSummary) string { return session.SortPrefix + session.SessionId }
 
 // listRound has all sessions with a sort key above the requested one and at most lastKey.
 type listRound struct {
-	sessions []*SessionSummary
+	sessions []*pb.SessionSummary
 	// lastKey is empty if there is no upper bound.
 	lastKey string
 	// isShort is true if a partition has ended its scan at lastKey because of deleted sessions.
 	isShort bool
 }
 
-func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes hashRange) {
+func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes keyspace.Range) {
 	lastKey := page.GetLastScannedId()
 	for _, session := range page.GetSessions() {
 		// The partition can be wider than the range that the call covers.
-		if hash := uint64(keyspace.HashSessionID(session.SessionId)); hash >= hashes.first && hash <= hashes.last {
+		if hashes.ContainsSession(keyspace.HashSessionID(session.SessionId)) {
 			r.sessions = append(r.sessions, session)
 		}
 		lastKey = max(lastKey, getSortKey(session))
@@ -157,20 +158,20 @@ func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes hashRange) {
 }
 
 // listAfter chooses the round's lastKey for about expectedCount sessions. It asks each partition for at least minLimit.
-func (c *Client) listAfter(
-	ctx context.Context, list *ListRequest, afterKey string, expectedCount, minLimit int,
+func (r *Router) listAfter(
+	ctx context.Context, list *pb.ListRequest, afterKey string, expectedCount, minLimit int,
 ) (round listRound, err error) {
 	var mutex sync.Mutex // guards round
-	err = c.visitPartitions(ctx, func(ctx context.Context, hashes hashRange) (uint64, error) {
+	err = r.visitPartitions(ctx, func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
 		// IDs are spread evenly over the hashes, so a partition needs little more than its share.
-		share := float64(expectedCount) * float64(hashes.last-hashes.first) / math.MaxUint64
+		share := float64(expectedCount) * float64(hashes.Last-hashes.First) / math.MaxUint64
 		request := &pb.ListPartitionRequest{
-			FirstHash: hashes.first, Prefix: list.Prefix, Order: list.Order,
+			FirstHash: hashes.First, Prefix: list.Prefix, Order: list.Order,
 			AfterSessionId: afterKey, AcceptsShortPage: true,
 			Limit: uint32(min(max(int(share+4*math.Sqrt(share))+8, minLimit), expectedCount)),
 		}
-		response, err := c.execute(ctx, &call{
-			request: pb.Request{ListPartition: request}, hash: hashes.first, class: reads,
+		response, err := r.dispatcher.execute(ctx, &call{
+			request: pb.Request{ListPartition: request}, hash: hashes.First, class: reads,
 		})
 		if err != nil {
 			return 0, err
@@ -180,10 +181,10 @@ func (c *Client) listAfter(
 		round.addPage(response.GetListPartition(), hashes)
 		return response.GetListPartition().GetLastHash(), nil
 	})
-	round.sessions = slices.DeleteFunc(round.sessions, func(session *SessionSummary) bool {
+	round.sessions = slices.DeleteFunc(round.sessions, func(session *pb.SessionSummary) bool {
 		return round.lastKey != "" && getSortKey(session) > round.lastKey
 	})
-	slices.SortFunc(round.sessions, func(a, b *SessionSummary) int {
+	slices.SortFunc(round.sessions, func(a, b *pb.SessionSummary) int {
 		return cmp.Or(strings.Compare(a.SortPrefix, b.SortPrefix), strings.Compare(a.SessionId, b.SessionId))
 	})
 	return round, err

@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"cmp"
@@ -9,11 +9,15 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // maxPooledPayloadSize bounds the payload buffer of a recycled call.
 const maxPooledPayloadSize = 16 << 10
+
+// maxTimeout keeps a deadline from overflowing.
+const maxTimeout time.Duration = math.MaxInt64 / 2
 
 type callState uint8
 
@@ -26,6 +30,12 @@ const (
 	callCompleted
 )
 
+// clockReading has both clocks, because the monotonic one omits a suspension of the machine.
+type clockReading struct {
+	monotonic time.Duration
+	wall      time.Time
+}
+
 // call is one request with all its attempts.
 type call struct {
 	// The fields of this block are constant after submit.
@@ -37,10 +47,10 @@ type call struct {
 	hasCallerCommitID   bool
 	weight              int64
 	ctx                 context.Context
-	startTime, deadline time.Time
-	// Either callback is called or done is closed.
-	callback func(*CommitResponse, error)
-	done     chan struct{}
+	startTime, deadline time.Duration
+	// Either callback is called or done is notified.
+	callback func(*pb.CommitResponse, error)
+	done     sched.Signal
 
 	state        callState
 	queue        *queue
@@ -51,8 +61,10 @@ type call struct {
 	// isOutcomeUnknown is set once an attempt of a write has ended without a definite result.
 	isOutcomeUnknown bool
 	// firstSendTime is when the first attempt that may have taken effect was sent. It needs hasCallerCommitID.
-	firstSendTime time.Time
-	lastError     *Error
+	firstSendTime clockReading
+	// isFirstSendInherited is set if firstSendTime is that of the client whose request is forwarded.
+	isFirstSendInherited bool
+	lastError            *pb.Error
 	// failureCount determines the backoff. It omits redirects and unsent attempts.
 	failureCount int
 
@@ -84,47 +96,52 @@ func (call *call) getWaitDuration() time.Duration {
 }
 
 // execute submits call and waits for its result.
-func (c *Client) execute(ctx context.Context, call *call) (*pb.Response, error) {
-	call.done = make(chan struct{})
+func (d *dispatcher) execute(ctx context.Context, call *call) (*pb.Response, error) {
+	call.done = d.signals.Get().(sched.Signal)
+	defer d.signals.Put(call.done)
 	if !call.isWrite() {
 		call.request.TokenName = backend.GetTokenName(ctx)
 	}
-	if err := c.submit(ctx, call); err != nil {
+	if err := d.submit(ctx, call); err != nil {
 		return nil, err
 	}
-	select {
-	case <-call.done:
-	case <-ctx.Done():
-		c.mutex.Lock()
-		c.drainInboxLocked()
-		c.abortLocked(call, ctx.Err())
-		c.mutex.Unlock()
-		<-call.done
+	if !call.done.Wait(ctx, sched.NoTimeout) {
+		d.mutex.Lock()
+		d.drainInboxLocked()
+		d.abortLocked(call, ctx.Err())
+		d.mutex.Unlock()
+		call.done.Wait(context.Background(), sched.NoTimeout)
 	}
 	return call.response, call.err
 }
 
 // submit queues call. After an error, call had no effect and does not complete.
-func (c *Client) submit(ctx context.Context, call *call) error {
-	call.ctx, call.startTime = ctx, time.Now()
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		forwardedTimeout, wait := time.Duration(call.request.TimeoutMs)*time.Millisecond, call.getWaitDuration()
-		deadline = call.startTime.Add(cmp.Or(forwardedTimeout, min(c.options.Timeout, math.MaxInt64-wait)+wait))
+func (d *dispatcher) submit(ctx context.Context, call *call) error {
+	call.ctx, call.startTime = ctx, d.runtime.Elapsed()
+	timeout, hasTimeout := sched.GetRemainingTime(ctx, d.runtime)
+	if !hasTimeout {
+		forwardedTimeout := time.Duration(call.request.TimeoutMs) * time.Millisecond
+		timeout = cmp.Or(forwardedTimeout, min(d.options.Timeout, maxTimeout)+call.getWaitDuration())
 	}
-	call.deadline = deadline
-	if err := c.capacity.acquireWeight(ctx, call); err != nil {
+	call.deadline = call.startTime + min(timeout, maxTimeout)
+	if call.hasCallerCommitID {
+		if sendTime := backend.GetFirstSendTime(ctx); !sendTime.IsZero() {
+			call.firstSendTime = clockReading{call.startTime - d.runtime.Now().Sub(sendTime), sendTime.Round(0)}
+			call.isFirstSendInherited = true
+		}
+	}
+	if err := d.capacity.acquireWeight(ctx, call); err != nil {
 		return err
 	}
-	if !c.post(call) {
-		c.capacity.releaseWeight(call.weight)
+	if !d.post(call) {
+		d.capacity.releaseWeight(call.weight)
 		return call.newInterruptionError(ErrClosed, nil)
 	}
 	return nil
 }
 
 // abortLocked completes call with an error that wraps cause, unless it has completed.
-func (c *Client) abortLocked(call *call, cause error) {
+func (d *dispatcher) abortLocked(call *call, cause error) {
 	if call.state == callCompleted {
 		return
 	}
@@ -139,17 +156,14 @@ func (c *Client) abortLocked(call *call, cause error) {
 		// Reporting the success now would break the order of completions.
 		call.isOutcomeUnknown = true
 	case callWaiting:
-		lastError = cmp.Or(c.partitions.findPartition(call.hash).lastError, lastError)
+		lastError = cmp.Or(d.partitions.findPartition(call.hash).lastError, lastError)
 	}
-	c.failLocked(call, call.newInterruptionError(cause, cmp.Or(lastError, call.queue.lastError)))
+	d.failLocked(call, call.newInterruptionError(cause, cmp.Or(lastError, call.queue.lastError)))
 }
 
 // completeLocked has the result of call, which has left its queue, reported.
-func (c *Client) completeLocked(call *call) {
+func (d *dispatcher) completeLocked(call *call) {
 	call.state = callCompleted
-	c.pending.remove(call)
-	if c.pending.isEmpty() {
-		c.sweepTimer.Stop()
-	}
-	c.results.addCallLocked(call)
+	d.pending.remove(call)
+	d.results.addCallLocked(call)
 }

@@ -1,40 +1,56 @@
-package client
+// Package tcp is the router's transport over sockets, with the framed protocol.
+package tcp
 
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"net"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
+	"github.com/qcommit/qcommit/internal/router"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// readBufferSizes lets one system call receive a typical response of each class.
-var readBufferSizes = [...]int{smallWrites: 2 << 10, largeWrites: 256, reads: 8 << 10}
+type transport struct{ tlsConfig *tls.Config }
 
-// connection carries the batches of one stream. One goroutine may send while another receives.
+// NewTransport returns a Transport whose connections are plain if tlsConfig is nil.
+func NewTransport(tlsConfig *tls.Config) router.Transport { return transport{tlsConfig} }
+
+// Dial implements router.Transport.
+func (t transport) Dial(
+	ctx context.Context, request router.DialRequest,
+) (_ router.Connection, _ *pb.Routes, err error) {
+	c := new(connection)
+	var helloResponse *pb.ResponseBatch
+	if request.RelayAddress == "" {
+		c.socket, helloResponse, err = framing.Dial(ctx, request.Address, t.tlsConfig, request.Hello)
+	} else {
+		c.socket, err = framing.DialRelay(ctx, request.RelayAddress, request.Address, t.tlsConfig, request.Hello)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	c.reader = bufio.NewReaderSize(c, request.ReadBufferSize)
+	c.hasNewInput.Store(true)
+	return c, helloResponse.GetRoutes(), nil
+}
+
+// connection implements router.Connection.
 type connection struct {
 	socket net.Conn
 	reader *bufio.Reader
-	// startTime is the end of the handshake.
-	startTime time.Time
 	// hasNewInput is set by every read, so that a large frame on a slow network does not count as silence.
 	hasNewInput atomic.Bool
 }
 
-// newConnection takes socket after its handshake, and closes it when ctx ends.
-func newConnection(ctx context.Context, socket net.Conn, class streamClass) *connection {
-	context.AfterFunc(ctx, func() { socket.Close() })
-	established := &connection{socket: socket, startTime: time.Now()}
-	established.reader = bufio.NewReaderSize(established, readBufferSizes[class])
-	established.hasNewInput.Store(true)
-	return established
-}
+func (c *connection) TakeNewInput() bool { return c.hasNewInput.Swap(false) }
+
+func (c *connection) Close() { c.socket.Close() }
 
 // Read implements io.Reader.
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -43,21 +59,17 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func (c *connection) sendBatch(batch *pb.RequestBatch) error {
+func (c *connection) SendBatch(batch *pb.RequestBatch) error {
 	frame := grpcwire.BufferPool.Get(framing.HeaderSize + batch.SizeVT())
 	defer grpcwire.BufferPool.Put(frame)
 	_, err := c.socket.Write(framing.AppendFrame((*frame)[:0], batch))
 	return err
 }
 
-// receiveBatch appends to the slices of batch.
-func (c *connection) receiveBatch(batch *pb.ResponseBatch) error {
+func (c *connection) ReceiveBatch(batch *pb.ResponseBatch) error {
 	data, err := framing.ReadFrame(c.reader, backend.MaxResponseSize)
 	if err == nil {
 		err = batch.UnmarshalVTUnsafe(data)
-	}
-	if err == nil && batch.Error != nil {
-		return batch.Error
 	}
 	for _, response := range batch.Responses {
 		clipByteFields(response)

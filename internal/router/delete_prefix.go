@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"context"
@@ -8,31 +8,20 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// The request and the response of DeletePrefix.
-type (
-	DeletePrefixRequest  = pb.DeletePrefixRequest
-	DeletePrefixResponse = pb.DeletePrefixResponse
-)
-
-// DeletePrefix deletes, or with DryRun counts, the sessions with a nonempty prefix that exist when it starts. It is not
-// atomic. Without a deadline in ctx, the client's timeout applies to each page of 1,000 sessions.
-//
-// The response has the counts of all pages. It also accompanies ErrOutcomeUnknown, which is the only error once
-// a session may have been deleted: a request with its Cursor then continues the same operation, and counts all
-// skipped sessions.
-func (c *Client) DeletePrefix(ctx context.Context, request *DeletePrefixRequest) (*DeletePrefixResponse, error) {
+// DeletePrefix implements client.Client.DeletePrefix.
+func (r *Router) DeletePrefix(ctx context.Context, request *pb.DeletePrefixRequest) (*pb.DeletePrefixResponse, error) {
 	// A dry run fixes the operation's start before any session is deleted, so that every request can be retried.
-	page, err := c.deletePrefixPage(ctx, request.Prefix, request.Cursor, true)
+	page, err := r.deletePrefixPage(ctx, request.Prefix, request.Cursor, true)
 	if err != nil {
 		return nil, err
 	}
-	total := &DeletePrefixResponse{StartCursor: page.StartCursor, Cursor: page.StartCursor}
+	total := &pb.DeletePrefixResponse{StartCursor: page.StartCursor, Cursor: page.StartCursor}
 	for cursor := total.Cursor; cursor != ""; cursor = page.Cursor {
 		// A continuation starts at the first page with a skipped session, so that its result has the whole count.
 		if total.SkippedCount == 0 {
 			total.Cursor = cursor
 		}
-		page, err = c.deletePrefixPage(ctx, request.Prefix, cursor, request.DryRun)
+		page, err = r.deletePrefixPage(ctx, request.Prefix, cursor, request.DryRun)
 		if err != nil && request.DryRun {
 			return nil, err
 		} else if err != nil {
@@ -49,15 +38,15 @@ func (c *Client) DeletePrefix(ctx context.Context, request *DeletePrefixRequest)
 	return total, nil
 }
 
-func (c *Client) deletePrefixPage(
+func (r *Router) deletePrefixPage(
 	ctx context.Context, prefix, cursor string, isDryRun bool,
-) (*DeletePrefixResponse, error) {
-	request := &DeletePrefixRequest{Prefix: prefix, Cursor: cursor, DryRun: isDryRun}
+) (*pb.DeletePrefixResponse, error) {
+	request := &pb.DeletePrefixRequest{Prefix: prefix, Cursor: cursor, DryRun: isDryRun}
 	if err := backend.ValidateDeletePrefix(request); err != nil {
-		return nil, newRequestError(err)
+		return nil, NewRequestError(err)
 	}
 	// Any node can execute the request. The hash spreads different prefixes over the nodes.
-	response, err := c.execute(ctx, &call{
+	response, err := r.dispatcher.execute(ctx, &call{
 		request: pb.Request{DeletePrefix: request}, hash: uint64(keyspace.HashSessionID(prefix)), class: reads,
 	})
 	return response.GetDeletePrefix(), err
