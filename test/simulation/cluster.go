@@ -51,7 +51,7 @@ type settings struct {
 	thinkTime, syncLatency                      time.Duration
 	removalProbability, largeMessageProbability float64
 	clientsFlush                                bool
-	// oldBinaryProbability applies to each new machine, and upgradeProbability to each start of such a machine.
+	// oldBinaryProbability applies to each initial machine, and upgradeProbability to each start of such a machine.
 	oldBinaryProbability, upgradeProbability float64
 	// usesMetadata adds metadata, commit times and lists by recency to the workload.
 	usesMetadata bool
