@@ -61,6 +61,13 @@ threads uncopyable. Padding only on load would store checkpoints whose values an
 - A run must not recreate a deleted session. Treating "this object has read it" as a run would refuse ordinary appends, so the session uses
   only the `wrapper` that newer versions of the Agents SDK pass.
 
+## Name resolution in the client
+
+The lookup used to count towards the 3 s of a handshake, so a slower resolver stopped the client for good. If a fetch of the
+partition map waited for every lookup instead, one hanging name would delay the retries at the other endpoints. So the fetch still
+ends, and the lookup continues and serves the next one. The connection of a fetch is reused for requests only if it was dialed
+by IP address, because the node has not confirmed a name. With names, that costs one more handshake when a client starts.
+
 ## Cost
 
 `benchmark_langgraph.py` against three local nodes on a shared 32-core machine, with old and new alternating. A turn is the

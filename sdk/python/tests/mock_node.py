@@ -23,6 +23,8 @@ class MockNode:
     def __init__(self):
         self.requests = asyncio.Queue()
         self.preceding_commit_ids = []
+        # Another node to name in the partition map.
+        self.leader_address = None
         # Each accepted connection's writer, with the task that serves it.
         self.connections = {}
 
@@ -44,8 +46,11 @@ class MockNode:
         self.connections[writer] = asyncio.current_task()
         with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
             assert await reader.readexactly(len(MAGIC)) == MAGIC
-            await read_frame(reader)
-            route = pb.Route(last_hash=2**64 - 1, addresses=[self.address], leader_address=self.address)
+            if pb.Hello.FromString(await read_frame(reader)).address not in ("", self.address):
+                await self.send_data(writer, MAGIC + encode_frame(error=pb.Error(code=pb.ERROR_CODE_UNAVAILABLE)))
+                return
+            address = self.leader_address or self.address
+            route = pb.Route(last_hash=2**64 - 1, addresses=[address], leader_address=address)
             await self.send_data(writer, MAGIC + encode_frame(routes=pb.Routes(routes=[route])))
             while True:
                 responses = []

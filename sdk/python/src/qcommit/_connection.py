@@ -8,15 +8,13 @@ import contextlib
 import os
 import socket
 import ssl
-import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 from google.protobuf.message import DecodeError
 
 from ._credentials import Credentials
 from ._errors import create_unavailable_error
-from ._loop_thread import call_unless_closed
 from ._process import Process
 from .v1 import sessions_pb2 as pb
 
@@ -30,7 +28,10 @@ _HANDSHAKE_ADVICE = "the node may have another TLS setting, or be at its connect
 
 
 class Connection:
-    """The first batch for `on_batch` ends the handshake. The callbacks never run inside a public method."""
+    """The first batch for `on_batch` ends the handshake. The callbacks never run inside a public method.
+
+    `candidate` is one result of getaddrinfo for `address`.
+    """
 
     def __init__(
         self,
@@ -38,10 +39,11 @@ class Connection:
         process: Process,
         credentials: Credentials,
         address: str,
+        candidate: Any,
         hello: pb.Hello,
-        on_batch: Callable[[pb.ResponseBatch], None],
+        on_batch: Callable[["Connection", pb.ResponseBatch], None],
         on_writable: Callable[[], None],
-        on_failure: Callable[[pb.Error], None],
+        on_failure: Callable[["Connection", pb.Error], None],
         on_interruption: Callable[[], None],
     ) -> None:
         self._loop = loop
@@ -60,10 +62,11 @@ class Connection:
         self._input, self._output = bytearray(), bytearray()
         # Set by every read, so that a large frame on a slow network does not count as silence.
         self.has_new_input = False
+        self._is_connected = False
         self._has_magic = False
         self._is_established = False
         self._is_closed = False
-        loop.call_soon(self._run_step, self._start_resolution)
+        loop.call_soon(self._run_step, self._connect_socket, candidate)
 
     def is_writable(self) -> bool:
         """After False, `on_batch` or `on_writable` is called when this changes."""
@@ -104,59 +107,30 @@ class Connection:
 
     def _report_exception(self, exception: Exception) -> None:
         message = f"{self._address}: {exception}"
-        is_handshaking = self._socket is not None and not self._has_magic
+        is_handshaking = self._is_connected and not self._has_magic
         if is_handshaking and not isinstance(exception, ssl.SSLCertVerificationError):
             message += f"; {_HANDSHAKE_ADVICE}"
         self._report_error(create_unavailable_error(message))
 
     def _report_error(self, error: pb.Error) -> None:
         self.close()
-        self._on_failure(error)
+        self._on_failure(self, error)
 
-    def _resolve_address(self, host: str | bytes, flags: int) -> Iterator[Any]:
-        return iter(socket.getaddrinfo(host, self._address.rpartition(":")[2], type=socket.SOCK_STREAM, flags=flags))
+    def _connect_socket(self, candidate: Any) -> None:
+        family, socket_type, protocol, _, socket_address = candidate
+        self._socket = socket.socket(family, socket_type, protocol)
+        self._process.sockets.add(self._socket)
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with contextlib.suppress(BlockingIOError):
+            self._socket.connect(socket_address)
+        self._loop.add_writer(self._socket.fileno(), self._run_step, self._finish_connect)
 
-    def _start_resolution(self) -> None:
-        try:
-            candidates = self._resolve_address(self._host.encode(), socket.AI_NUMERICHOST)
-        except socket.gaierror:
-            # The loop's executor may be busy with the application's work, and ends with the main thread.
-            threading.Thread(target=self._resolve_name, name="qcommit-resolver", daemon=True).start()
-        else:
-            self._connect_socket(candidates, OSError("the host has no address"))
-
-    def _resolve_name(self) -> None:
-        try:
-            with self._process.resolver_lock.acquire_shared():
-                candidates, error = self._resolve_address(self._host, 0), OSError("the host has no address")
-        except (OSError, UnicodeError) as exception:
-            candidates, error = iter(()), OSError(str(exception))
-        call_unless_closed(self._loop, self._run_step, self._connect_socket, candidates, error)
-
-    def _connect_socket(self, candidates: Iterator[Any], last_error: OSError) -> None:
-        """Start to connect to the next of the host's addresses."""
-        for family, socket_type, protocol, _, socket_address in candidates:
-            try:
-                self._socket = socket.socket(family, socket_type, protocol)
-                self._process.sockets.add(self._socket)
-                self._socket.setblocking(False)
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                with contextlib.suppress(BlockingIOError):
-                    self._socket.connect(socket_address)
-            except OSError as error:
-                last_error = error
-                self._close_socket()
-            else:
-                self._loop.add_writer(self._socket.fileno(), self._run_step, self._finish_connect, candidates)
-                return
-        raise last_error
-
-    def _finish_connect(self, candidates: Iterator[Any]) -> None:
+    def _finish_connect(self) -> None:
         assert self._socket is not None
         if error_number := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-            self._close_socket()
-            self._connect_socket(candidates, OSError(error_number, os.strerror(error_number)))
-            return
+            raise OSError(error_number, os.strerror(error_number))
+        self._is_connected = True
         self._loop.remove_writer(self._socket.fileno())
         self._loop.add_reader(self._socket.fileno(), self._run_step, self._receive_data)
         # Buffered, so that it shares a packet with the following bytes.
@@ -257,6 +231,6 @@ class Connection:
                 batch = pb.ResponseBatch.FromString(message)  # type: ignore[arg-type]
             del self._input[:end]
             self._is_established = not batch.HasField("error")
-            self._on_batch(batch)
+            self._on_batch(self, batch)
             if not self._is_established:
                 self._report_error(batch.error)

@@ -1,6 +1,8 @@
 """Fetches the partition map, which a node returns in the handshake of a new connection."""
 
+import ipaddress
 import random
+import time
 from collections.abc import Callable, Sequence
 
 from ._call import StreamClass
@@ -45,13 +47,13 @@ class RouteRefresh:
         if self._addresses:
             self._timer = self._pool.loop.call_later(_HEDGE_DELAY, self._open_stream)
         else:
-            self._timer = self._pool.loop.call_later(_TIMEOUT, self._report_failure)
+            self._timer = self._pool.loop.call_later(_TIMEOUT, self._check_timeout)
 
     def _handle_result(self, stream: Stream, result: pb.Routes | pb.Error) -> None:
         self._streams.remove(stream)
         if isinstance(result, pb.Routes):
             result = self._check_routes(stream.address, result)
-        if isinstance(result, pb.Routes) and any(stream.address in route.addresses for route in result.routes):
+        if isinstance(result, pb.Routes) and _can_serve_requests(stream.address, result):
             self._pool.add_stream(stream)
         else:
             stream.close()
@@ -80,7 +82,27 @@ class RouteRefresh:
             f"{address} belongs to cluster {routes.cluster_id:016x}, expected {self._pool.cluster_id:016x}"
         )
 
+    def _check_timeout(self) -> None:
+        """Give each handshake its whole timeout. An unfinished lookup delays no retry, and serves the next refresh."""
+        delay = max(stream.dial_time for stream in self._streams) + _TIMEOUT - time.monotonic()
+        if delay > 0:
+            self._timer = self._pool.loop.call_later(delay, self._check_timeout)
+        else:
+            self._report_failure()
+
     def _report_failure(self) -> None:
         self.close()
-        messages = self._messages + [f"no response from {stream.address}" for stream in self._streams]
+        messages = self._messages + [
+            f"no response from {stream.address}" if stream.dial_time else f"{stream.address} is not resolved yet"
+            for stream in self._streams
+        ]
         self._on_result(self._restored_routes or create_unavailable_error("; ".join(messages)))
+
+
+def _can_serve_requests(address: str, routes: pb.Routes) -> bool:
+    """A node does not check the dialed address in a fetch of the map, so a name may have led to another node."""
+    try:
+        ipaddress.ip_address(address.rpartition(":")[0].strip("[]"))
+    except ValueError:
+        return False
+    return any(address in route.addresses for route in routes.routes)

@@ -4,13 +4,16 @@ import asyncio
 import os
 import time
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from ._call import Call, StreamClass
 from ._connection import Connection
 from ._credentials import Credentials
+from ._dialer import Dialer
 from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
 from ._interruption import detect_interruption
 from ._process import get_process
+from ._resolver import Resolver
 from .v1 import sessions_pb2 as pb
 
 # A batch of this many requests is sent before the loop iteration ends, so that the node works on it
@@ -46,6 +49,8 @@ class Stream:
         self.failure_time: float | None = None
         # The end of the handshake, or 0 before that.
         self.start_time = 0.0
+        # The start of the last handshake, or 0 during the name resolution, which only the resolver limits.
+        self.dial_time = 0.0
         self._pool = pool
         self._loop = pool.loop
         self._on_routes = on_routes
@@ -57,22 +62,14 @@ class Stream:
         self._watched_hashes: set[int] = set()
         self._unsent_watches: list[pb.Route] = []
         # When a sweep found the stream waiting for input, or pinged it. The handshake counts as the first ping.
-        self._silence_start: float | None = time.monotonic()
+        self._silence_start: float | None = None
         self._is_ping_outstanding = True
         self._is_ping_due = False
         # When a sweep last found new input.
         self._last_input_time = 0.0
-        self._connection = Connection(
-            pool.loop,
-            pool.process,
-            pool.credentials,
-            address,
-            hello=pool.create_hello(requests_routes=on_routes is not None),
-            on_batch=self._handle_batch,
-            on_writable=self._send_batches,
-            on_failure=self.fail_connection,
-            on_interruption=self.handle_interruption,
-        )
+        # None until a node has accepted the handshake.
+        self._connection: Connection | None = None
+        self._dialer = Dialer(pool.loop, pool.resolver, address, self._open_connection, self.fail_connection)
 
     def handle_interruption(self) -> None:
         self._pool.on_interruption()
@@ -110,10 +107,12 @@ class Stream:
 
     def check_liveness(self, now: float) -> None:
         """Close the stream only after an unanswered ping, so that a blocked event loop does not count as silence."""
-        if self._connection.has_new_input:
-            self._connection.has_new_input, self._silence_start, self._is_ping_outstanding = False, None, False
+        if self._has_new_input():
+            for connection in self._dialer.connections:
+                connection.has_new_input = False
+            self._silence_start, self._is_ping_outstanding = None, False
             self._last_input_time = now
-        if self.failure_time is not None or (self.start_time and not self._attempts):
+        if self.failure_time is not None or not self.dial_time or (self.start_time and not self._attempts):
             return
         if self._silence_start is None:
             self._silence_start = now
@@ -133,14 +132,14 @@ class Stream:
         """Return whether the stream is open, and has no attempts and no input since `start_time`."""
         if not self.start_time or self.failure_time is not None or self._attempts:
             return False
-        return not self._connection.has_new_input and self._last_input_time < start_time
+        return not self._has_new_input() and self._last_input_time < start_time
 
     def close_if_abandoned(self) -> None:
         """Close the stream if it is silent and its attempts have moved.
 
         TCP retransmits their bytes at growing intervals, so it would stay silent for seconds after its node returns.
         """
-        if not self._attempts and self._silence_start is not None and not self._connection.has_new_input:
+        if not self._attempts and self._silence_start is not None and not self._has_new_input():
             self.fail_connection(create_unavailable_error(f"no response from {self.address}"))
 
     def fail_connection(self, error: pb.Error) -> None:
@@ -157,7 +156,26 @@ class Stream:
 
     def close(self) -> None:
         """Close the connection without ending the attempts."""
-        self._connection.close()
+        self._dialer.close()
+
+    def _open_connection(self, candidate: Any) -> Connection:
+        self.dial_time = self._silence_start = time.monotonic()
+        self._is_ping_outstanding = True
+        return Connection(
+            self._loop,
+            self._pool.process,
+            self._pool.credentials,
+            self.address,
+            candidate,
+            hello=self._pool.create_hello(self.address, requests_routes=self._on_routes is not None),
+            on_batch=self._handle_batch,
+            on_writable=self._send_batches,
+            on_failure=self._dialer.handle_failure,
+            on_interruption=self.handle_interruption,
+        )
+
+    def _has_new_input(self) -> bool:
+        return any(connection.has_new_input for connection in self._dialer.connections)
 
     def _get_ping_interval(self) -> float:
         if not self.start_time:
@@ -168,6 +186,8 @@ class Stream:
     @detect_interruption
     def _send_batches(self) -> None:
         # Requests follow the handshake, so those for an unreachable node are never sent.
+        if self._connection is None:
+            return
         if self._is_ping_due and self._connection.is_writable():
             self._is_ping_due = False
             self._connection.send_frame(b"")
@@ -191,9 +211,10 @@ class Stream:
         self._last_sent_id = attempt_id
         return batch.SerializeToString()
 
-    def _handle_batch(self, batch: pb.ResponseBatch) -> None:
+    def _handle_batch(self, connection: Connection, batch: pb.ResponseBatch) -> None:
         if not self.start_time and not batch.HasField("error"):
-            self.start_time = time.monotonic()
+            self._dialer.select_connection(connection)
+            self._connection, self.start_time = connection, time.monotonic()
             self._report_routes(batch.routes)
             self._send_batches()
         for response in batch.responses:
@@ -224,6 +245,7 @@ class StreamPool:
     ) -> None:
         self.loop = loop
         self.process = get_process()
+        self.resolver = Resolver(loop, self.process, on_interruption)
         self.credentials = credentials
         self.on_announcement = on_announcement
         self.on_interruption = on_interruption
@@ -241,13 +263,14 @@ class StreamPool:
         self.has_gateways = routes.has_gateways
         self.cluster_id, self.origin_id = routes.cluster_id, routes.origin_id
 
-    def create_hello(self, requests_routes: bool) -> pb.Hello:
+    def create_hello(self, address: str, requests_routes: bool) -> pb.Hello:
         """Any cluster may answer a request for the partition map, so that the client can recognize a restore."""
         return pb.Hello(
             token=self.credentials.token,
             requests_routes=requests_routes,
             gateway_seed=self._gateway_seed,
             cluster_id=0 if requests_routes else self.cluster_id,
+            address="" if requests_routes else address,
         )
 
     def get_stream(self, address: str, stream_class: StreamClass) -> Stream:

@@ -376,18 +376,20 @@ class ResponseBatch(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ..., announced_routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("token", "requests_routes", "gateway_seed", "token_name", "cluster_id")
+    __slots__ = ("token", "requests_routes", "gateway_seed", "token_name", "cluster_id", "address")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_ROUTES_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_SEED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
     token: str
     requests_routes: bool
     gateway_seed: int
     token_name: str
     cluster_id: int
-    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ..., cluster_id: _Optional[int] = ...) -> None: ...
+    address: str
+    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., address: _Optional[str] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retry_after_ms", "current_version", "route", "is_expired", "required_size")
