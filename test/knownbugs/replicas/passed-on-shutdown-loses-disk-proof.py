@@ -6,8 +6,9 @@ import shutil
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, Store, log_event, run_script
 from machines import get_shared_memory_directory, wait_for_commit
+
+from harness import IS_CONTROL, Cluster, Store, log_event, run_script
 
 
 def run_scenario(workspace):
