@@ -65,8 +65,8 @@ threads uncopyable. Padding only on load would store checkpoints whose values an
 
 The lookup used to count towards the 3 s of a handshake, so a slower resolver stopped the client for good. If a fetch of the
 partition map waited for every lookup instead, one hanging name would delay the retries at the other endpoints. So the fetch still
-ends, and the lookup continues and serves the next one. The connection of a fetch is reused for requests only if it was dialed
-by IP address, because the node has not confirmed a name. With names, that costs one more handshake when a client starts.
+ends, and the lookup continues and serves the next one. The connection of a fetch is no longer reused for requests, because the
+node has not confirmed its address, and even an IP address can lead to a proxy. That costs one more handshake when a client starts.
 
 ## Cost
 

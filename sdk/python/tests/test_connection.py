@@ -48,12 +48,13 @@ async def test_frames_arrive_byte_by_byte():
         assert (await client.stat("session")).version == 7
 
 
-async def test_one_connection_carries_routes_commits_and_tail_reads():
+async def test_one_connection_carries_commits_and_tail_reads():
     async with MockNode() as node, qcommit.AsyncClient(node.address) as client:
         await asyncio.gather(client.commit("session"), node.answer_commit(), client.stat("session"))
         with pytest.raises(qcommit.DataLossError):
             await client.read("session", last_count=10)
-        assert len(node.connections) == 1
+        # The first connection has only fetched the partition map.
+        assert [writer.is_closing() for writer in node.connections] == [True, False]
         assert all(timer.cancelled() for timer in asyncio.get_running_loop()._scheduled)
 
 

@@ -1,6 +1,5 @@
 """Fetches the partition map, which a node returns in the handshake of a new connection."""
 
-import ipaddress
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -53,10 +52,8 @@ class RouteRefresh:
         self._streams.remove(stream)
         if isinstance(result, pb.Routes):
             result = self._check_routes(stream.address, result)
-        if isinstance(result, pb.Routes) and _can_serve_requests(stream.address, result):
-            self._pool.add_stream(stream)
-        else:
-            stream.close()
+        # The node has not confirmed that it has `stream.address`, so the stream cannot serve requests.
+        stream.close()
         # A client that has a cluster continues after an access error, which may come from another cluster.
         if isinstance(result, pb.Routes) or (result.code in ACCESS_ERROR_CODES and not self._pool.cluster_id):
             self.close()
@@ -97,12 +94,3 @@ class RouteRefresh:
             for stream in self._streams
         ]
         self._on_result(self._restored_routes or create_unavailable_error("; ".join(messages)))
-
-
-def _can_serve_requests(address: str, routes: pb.Routes) -> bool:
-    """A node does not check the dialed address in a fetch of the map, so a name may have led to another node."""
-    try:
-        ipaddress.ip_address(address.rpartition(":")[0].strip("[]"))
-    except ValueError:
-        return False
-    return any(address in route.addresses for route in routes.routes)

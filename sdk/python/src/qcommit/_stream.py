@@ -291,11 +291,6 @@ class StreamPool:
         streams, self._streams = self._streams, {}
         return list(streams.values())
 
-    def add_stream(self, stream: Stream) -> None:
-        """Close `stream` if the pool already has one like it."""
-        if self._streams.setdefault((stream.address, stream.stream_class), stream) is not stream:
-            stream.close()
-
     def check_liveness(self, now: float) -> None:
         for stream in list(self._streams.values()):
             stream.check_liveness(now)
