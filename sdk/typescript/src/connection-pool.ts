@@ -1,5 +1,5 @@
 import { type AnnouncementHandler, Connection, type TrafficClass } from "./connection.js";
-import type { Dialer } from "./dialer.js";
+import { type Dialer, hasIpAddress } from "./dialer.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
 /** How long a node has to return the partition map before the next one is also asked. */
@@ -51,7 +51,7 @@ export class ConnectionPool {
 
   /**
    * Asks `addresses` in rotation from a random index, and returns the first partition map for which `checkRoutes`
-   * returns no failure, or else the failures. The connection that returned the map stays open for requests.
+   * returns no failure, or else the failures. The connection that returned the map can stay open for requests.
    */
   async loadRoutes(
     addresses: readonly string[],
@@ -139,10 +139,13 @@ export class ConnectionPool {
     return Object.values(this.#connections).flatMap((connections) => [...connections.values()]);
   }
 
-  /** Requests go only to the addresses of `routes`, which need not include an endpoint such as a load balancer. */
+  /**
+   * Requests go only to the addresses of `routes`, which need not include an endpoint such as a load balancer. A name
+   * can have led to another node, which does not refuse a request for the map.
+   */
   #adoptConnection(connection: Connection, { routes }: pb.Routes): void {
     const { address } = connection;
-    if (this.#isClosed || this.#connections.smallWrites.has(address)) return;
+    if (this.#isClosed || !hasIpAddress(address) || this.#connections.smallWrites.has(address)) return;
     if (routes.some(({ addresses }) => addresses.includes(address))) {
       this.#connections.smallWrites.set(address, connection);
     }

@@ -1,5 +1,6 @@
+import type { StreamHandler } from "./batch-stream.js";
 import type { Call } from "./call.js";
-import type { BatchStream, Dialer, StreamHandler } from "./dialer.js";
+import type { Dial, Dialer } from "./dialer.js";
 import { TransientMap } from "./transient-map.js";
 import { createFailure, type pb } from "./wire.js";
 
@@ -15,8 +16,6 @@ const redialDelayMs = 1000;
 // is a quarter of a call's timeout, within these bounds, which leaves the call time for a retry.
 const minPingIntervalMs = 250;
 const maxPingIntervalMs = 1500;
-/** Does not depend on a call: a handshake takes several round trips, and serves later calls too. */
-const handshakeTimeoutMs = 2 * maxPingIntervalMs;
 
 /** Each class has its own TCP connection to a node, so that no small commit waits behind a large message. */
 export type TrafficClass = "smallWrites" | "largeWrites" | "reads";
@@ -46,7 +45,7 @@ export class Connection implements StreamHandler {
   redialTime: number | undefined;
   /** The end of the handshake. */
   startTime = 0;
-  readonly #stream: BatchStream;
+  readonly #dial: Dial;
   readonly #attempts = new TransientMap<number, Attempt>();
   #unsent: Attempt[] = [];
   #lastId = 0;
@@ -73,7 +72,7 @@ export class Connection implements StreamHandler {
     readonly trafficClass: TrafficClass,
     private readonly onRoutes?: (answer: pb.Routes | pb.Error) => void,
   ) {
-    this.#stream = dialer.openStream(address, onRoutes !== undefined, this);
+    this.#dial = dialer.startDial(address, onRoutes !== undefined, this);
   }
 
   /** A pending connect or write keeps the process alive, even on an unreferenced socket. */
@@ -82,7 +81,7 @@ export class Connection implements StreamHandler {
   }
 
   get #isWritable(): boolean {
-    return this.#isReady && !this.#stream.isWriting;
+    return this.#isReady && !this.#dial.stream?.isWriting;
   }
 
   startAttempt(
@@ -130,30 +129,31 @@ export class Connection implements StreamHandler {
 
   /** Fails attempts only after an unanswered ping, so that a blocked event loop does not count as silence. */
   checkLiveness(now: number, onUnansweredPing: (pingTime: number) => void): void {
-    if (this.#stream.hasNewInput) {
+    const { stream } = this.#dial;
+    if (!stream) return;
+    if (stream.hasNewInput) {
       this.#lastInputTime = now;
-      this.#stream.hasNewInput = false;
+      stream.hasNewInput = false;
       this.#silenceStart = undefined;
       this.#isPingOutstanding = false;
     }
     if (this.#attempts.size === 0 && !this.hasPendingIo) return;
     this.#silenceStart ??= now;
-    const intervalMs = this.#isReady ? this.#pingIntervalMs : handshakeTimeoutMs;
-    if (now - this.#silenceStart < intervalMs) return;
+    if (now - this.#silenceStart < this.#pingIntervalMs) return;
     if (this.#isPingOutstanding) {
-      if (this.#isReady) onUnansweredPing(this.#silenceStart);
-      this.close(createFailure(`${this.address}: no answer to a ping or handshake within ${intervalMs} ms`));
+      onUnansweredPing(this.#silenceStart);
+      this.close(createFailure(`${this.address}: no answer to a ping within ${this.#pingIntervalMs} ms`));
       return;
     }
     this.#isPingOutstanding = true;
     this.#silenceStart = now;
-    if (this.#isReady) this.#stream.writeBatch([], 0, () => this.#scheduleWrite());
+    stream.writeBatch([], 0, () => this.#scheduleWrite());
   }
 
   /** Returns whether the connection is open, and has no attempts and no input since `startTime`. */
   isIdleSince(startTime: number): boolean {
     if (!this.#isReady || this.redialTime !== undefined || this.#attempts.size > 0) return false;
-    return !this.#stream.hasNewInput && this.#lastInputTime < startTime;
+    return !this.#dial.stream?.hasNewInput && this.#lastInputTime < startTime;
   }
 
   /**
@@ -161,7 +161,7 @@ export class Connection implements StreamHandler {
    * intervals, so it would stay silent for seconds after its node has returned.
    */
   closeIfAbandoned(): void {
-    const isSilent = this.#silenceStart !== undefined && !this.#stream.hasNewInput;
+    const isSilent = this.#silenceStart !== undefined && !this.#dial.stream?.hasNewInput;
     if (isSilent && this.#attempts.size === 0) this.close(createFailure(`no response from ${this.address}`));
   }
 
@@ -169,7 +169,7 @@ export class Connection implements StreamHandler {
   close(failure: pb.Error): void {
     if (this.redialTime !== undefined) return;
     this.redialTime = performance.now() + redialDelayMs;
-    this.#stream.close();
+    this.#dial.close();
     if (!this.#isReady) this.onRoutes?.(failure);
     this.#unsent = [];
     for (const [, attempt] of this.#attempts) {
@@ -213,7 +213,7 @@ export class Connection implements StreamHandler {
   #writeBatches(): void {
     if (this.#unsentWatches.length > 0 && this.#isWritable) {
       const watches = { routes: this.#unsentWatches, hasGateways: this.dialer.hasGateways };
-      this.#stream.writeWatches(watches, () => this.#scheduleWrite());
+      this.#dial.stream?.writeWatches(watches, () => this.#scheduleWrite());
       this.#unsentWatches = [];
     }
     while (this.#unsent.length > 0 && this.#isWritable) this.#writeBatch();
@@ -233,6 +233,6 @@ export class Connection implements StreamHandler {
       batch.push(attempt.call.createRequest(attempt, now));
     }
     this.#unsent.splice(0, takenCount);
-    if (batch.length > 0) this.#stream.writeBatch(batch, size, () => this.#scheduleWrite());
+    if (batch.length > 0) this.#dial.stream?.writeBatch(batch, size, () => this.#scheduleWrite());
   }
 }

@@ -1,130 +1,120 @@
-import type { Socket } from "node:net";
+// Opens connections by the rules for name resolution in docs/sdk-rules.md.
 import type { SecureContext } from "node:tls";
-import { decodeBatch } from "./decoding.js";
-import { encodeBatch, encodeHello, encodeWatches } from "./encoding.js";
+import { BatchStream, loadTls, type StreamHandler, type Target } from "./batch-stream.js";
+import { encodeHello } from "./encoding.js";
 import { InvalidArgumentError } from "./errors.js";
-import { FrameReader, magic } from "./frames.js";
 import type { ClientOptions } from "./types.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
-import { acquireBuffer, releaseBuffer } from "./write-buffers.js";
 
-// An import declaration would also load the lazy exports of a built-in module, which takes milliseconds.
+const dns = process.getBuiltinModule("node:dns");
 const net = process.getBuiltinModule("node:net");
-const loadTls = () => process.getBuiltinModule("node:tls");
 
-const handshakeAdvice = "the server is not a qcommit node, has another TLS setting, or is at its connection limit";
+/** Does not depend on a call: a handshake takes several round trips, and serves later calls too. */
+const handshakeTimeoutMs = 3000;
+/** How long one IP address of a host has to answer before the next is tried too. */
+const hedgeDelayMs = 250;
 
-export interface StreamHandler {
-  /** The first batch is the answer to the Hello. */
-  handleBatch(batch: pb.ResponseBatch): void;
-  /** Called at most once, and not after `BatchStream.close`. */
-  close(failure: pb.Error): void;
+function parseAddress(address: string): Pick<Target, "host" | "port"> {
+  const separatorIndex = address.lastIndexOf(":");
+  const host = address.slice(0, separatorIndex).replace(/^\[|\]$/g, "") || "localhost";
+  return { host, port: Number(address.slice(separatorIndex + 1)) };
 }
 
-/** One connection of the framed protocol. It does not keep the process alive. */
-export class BatchStream {
-  /** Set by every read, so that a large frame on a slow network does not count as silence. */
-  hasNewInput = false;
-  #socket = new net.Socket();
-  #state: "connecting" | "handshake" | "open" | "closed" = "connecting";
+export function hasIpAddress(address: string): boolean {
+  return net.isIP(parseAddress(address).host) !== 0;
+}
+
+/**
+ * Resolves a node's name and tries each of its IP addresses, because any one can be stale. The lookup has only the
+ * resolver's own timeout: a shorter one would end each lookup before it reaches the second name server.
+ */
+export class Dial {
+  /** The first stream that a node has accepted. */
+  stream: BatchStream | undefined;
+  /** The streams in their handshakes, with their timeouts. */
+  readonly #candidates = new Map<BatchStream, NodeJS.Timeout>();
+  readonly #failures: pb.Error[] = [];
+  #untriedTargets: Target[] = [];
+  #hedgeTimer: NodeJS.Timeout | undefined;
+  #isClosed = false;
 
   constructor(
-    private readonly address: string,
+    address: string,
     private readonly handler: StreamHandler,
-    hello: Uint8Array,
-    secureContext: SecureContext | undefined,
+    private readonly hello: Uint8Array,
+    private readonly secureContext: SecureContext | undefined,
   ) {
-    const separatorIndex = address.lastIndexOf(":");
-    const host = address.slice(0, separatorIndex).replace(/^\[|\]$/g, "");
-    const port = Number(address.slice(separatorIndex + 1));
-    const startHandshake = () => {
-      this.#state = "handshake";
-      if (secureContext) this.#socket.write(magic, () => this.#startTls(host, secureContext, hello));
-      else this.#sendHello(Buffer.concat([magic, hello]));
-    };
-    this.#useSocket(this.#socket);
-    try {
-      this.#socket.setNoDelay().connect({ host, port }, startHandshake);
-    } catch (error) {
-      // A port above 65,535 fails synchronously.
-      this.#socket.destroy(error as Error);
-    }
-  }
-
-  /** Whether the operating system has yet to accept an earlier batch. */
-  get isWriting(): boolean {
-    return this.#socket.writableLength > 0;
-  }
-
-  /** `size` estimates the encoded size. Calls `onWritten` once the operating system has accepted the batch. */
-  writeBatch(requests: readonly pb.Request[], size: number, onWritten: () => void): void {
-    const buffer = acquireBuffer(size);
-    this.#socket.write(encodeBatch(requests, buffer), () => {
-      if (isDeferred) releaseBuffer(buffer);
-      onWritten();
-    });
-    const isDeferred = this.isWriting;
-    if (!isDeferred) releaseBuffer(buffer);
-  }
-
-  writeWatches(watches: pb.WatchedRoutes, onWritten: () => void): void {
-    this.#socket.write(encodeWatches(watches), onWritten);
+    const { host, port } = parseAddress(address);
+    dns.promises.lookup(host, { all: true }).then(
+      (results) => {
+        this.#untriedTargets = results.map((result) => ({ address, host, port, ipAddress: result.address }));
+        this.#tryNextTarget();
+      },
+      (error: unknown) => this.#handleFailure(createFailure(`${address}: ${(error as Error).message}`)),
+    );
   }
 
   close(): void {
-    this.#state = "closed";
-    this.#socket.destroy();
+    this.#isClosed = true;
+    this.#closeCandidates();
+    this.stream?.close();
   }
 
-  #useSocket(socket: Socket): void {
-    this.#socket = socket.unref();
-    socket.on("error", (error) => this.#handleError(error));
-    socket.on("end", () => this.#handleError(new Error("the node closed the connection")));
-  }
-
-  #startTls(host: string, secureContext: SecureContext, hello: Uint8Array): void {
-    if (!this.#socket.writable) return;
-    // An IP address is not a valid SNI name. The certificate is still verified against host.
-    const servername = net.isIP(host) ? undefined : host;
-    const options = { socket: this.#socket, host, servername, secureContext, rejectUnauthorized: true };
-    this.#useSocket(loadTls().connect(options, () => this.#sendHello(hello)));
-  }
-
-  #sendHello(hello: Uint8Array): void {
-    const reader = new FrameReader((message) => this.#handleBatch(decodeBatch(message)));
-    this.#socket.write(hello);
-    this.#socket.on("data", (chunk) => {
-      this.hasNewInput = true;
-      try {
-        reader.addChunk(chunk);
-      } catch (error) {
-        this.#handleError(error as Error);
-      }
-    });
-  }
-
-  #handleBatch(batch: pb.ResponseBatch): void {
-    if (batch.error) {
-      // Any other code describes the connection, and must not end the retries of its requests.
-      this.#fail(batch.error.message, isAccessFailure(batch.error) ? batch.error.code : undefined);
-    } else if (this.#state !== "closed") {
-      this.#state = "open";
-      this.handler.handleBatch(batch);
+  #tryNextTarget(): void {
+    clearTimeout(this.#hedgeTimer);
+    if (this.#isClosed) return;
+    const target = this.#untriedTargets.shift();
+    if (target) {
+      this.#startHandshake(target);
+      this.#hedgeTimer = setTimeout(() => this.#tryNextTarget(), hedgeDelayMs).unref();
+    } else if (this.#candidates.size === 0) {
+      const messages = new Set(this.#failures.map(({ message }) => message));
+      this.handler.close(this.#failures.find(isAccessFailure) ?? createFailure([...messages].join(", ")));
     }
   }
 
-  #handleError(error: Error): void {
-    // A host name with several addresses fails with an AggregateError that has no message.
-    const reason = error instanceof AggregateError ? error.errors.join(", ") : error.message;
-    const isCertificateRefused = "authorizationError" in this.#socket && Boolean(this.#socket.authorizationError);
-    const hasUnknownCause = this.#state === "handshake" && !isCertificateRefused;
-    this.#fail(hasUnknownCause ? `the handshake failed (${reason.trim()}): ${handshakeAdvice}` : reason);
+  #startHandshake(target: Target): void {
+    const removeCandidate = () => {
+      clearTimeout(timer);
+      this.#candidates.delete(stream);
+    };
+    const handleBatch = (batch: pb.ResponseBatch) => {
+      if (!this.stream) {
+        this.stream = stream;
+        removeCandidate();
+        this.#closeCandidates();
+      }
+      this.handler.handleBatch(batch);
+    };
+    const close = (failure: pb.Error) => {
+      removeCandidate();
+      stream.close();
+      if (stream === this.stream) this.handler.close(failure);
+      else this.#handleFailure(failure);
+    };
+    const checkProgress = () => {
+      // A large partition map can take longer on a slow network.
+      if (stream.hasNewInput) timer.refresh();
+      else close(createFailure(`${target.address}: no answer to a handshake within ${handshakeTimeoutMs} ms`));
+      stream.hasNewInput = false;
+    };
+    const stream = new BatchStream(target, { handleBatch, close }, this.hello, this.secureContext);
+    const timer = setTimeout(checkProgress, handshakeTimeoutMs).unref();
+    this.#candidates.set(stream, timer);
   }
 
-  #fail(reason: string, code?: pb.ErrorCode): void {
-    if (this.#state === "closed") return;
-    this.close();
-    this.handler.close(createFailure(`${this.address}: ${reason}`, code));
+  #handleFailure(failure: pb.Error): void {
+    this.#failures.push(failure);
+    this.#tryNextTarget();
+  }
+
+  #closeCandidates(): void {
+    clearTimeout(this.#hedgeTimer);
+    for (const [stream, timer] of this.#candidates) {
+      clearTimeout(timer);
+      stream.close();
+    }
+    this.#candidates.clear();
   }
 }
 
@@ -145,9 +135,11 @@ export class Dialer {
     if (tls) this.#secureContext = loadTls().createSecureContext({ ca: tls.ca && Buffer.from(tls.ca) });
   }
 
-  openStream(address: string, requestsRoutes: boolean, handler: StreamHandler): BatchStream {
-    // Any cluster may answer a request for the partition map, so that the client can recognize a restore.
-    const hello = encodeHello(this.#token, requestsRoutes, this.#gatewaySeed, requestsRoutes ? 0n : this.clusterId);
-    return new BatchStream(address, handler, hello, this.#secureContext);
+  startDial(address: string, requestsRoutes: boolean, handler: StreamHandler): Dial {
+    // Any node of any cluster may answer a request for the partition map, so that the client can recognize a restore.
+    const hello = requestsRoutes
+      ? encodeHello(this.#token, true, this.#gatewaySeed)
+      : encodeHello(this.#token, false, this.#gatewaySeed, this.clusterId, address);
+    return new Dial(address, handler, hello, this.#secureContext);
   }
 }

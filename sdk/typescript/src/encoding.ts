@@ -17,12 +17,19 @@ export function estimateSize({ commit, deletePrefix }: pb.Operation): number {
   return size;
 }
 
-export function encodeHello(token: string, requestsRoutes: boolean, gatewaySeed = 0, clusterId = 0n): Buffer {
+export function encodeHello(
+  token: string,
+  requestsRoutes: boolean,
+  gatewaySeed = 0,
+  clusterId = 0n,
+  address = "",
+): Buffer {
   const writer = new FieldWriter(Buffer.alloc(frameHeaderSize), frameHeaderSize);
   writer.writeBytes(1, token);
   writer.writeInteger(2, Number(requestsRoutes));
   writer.writeInteger(3, gatewaySeed);
   writer.writeFixed64(5, clusterId);
+  writer.writeBytes(6, address);
   return finishFrame(writer);
 }
 

@@ -7,7 +7,6 @@ import { convertFailure, createFailure, isAccessFailure, type pb } from "./wire.
 
 const connectRetryDelayMs = 100;
 const minRefreshIntervalMs = 200;
-const refreshTimeoutMs = 3000;
 
 /** Loads the partition map, and binds the client to the cluster of the first one. */
 export class RouteLoader {
@@ -52,7 +51,7 @@ export class RouteLoader {
   async #runRefresh(): Promise<void> {
     const { partitions } = this.table;
     const discovered = partitions[Math.floor(Math.random() * partitions.length)]?.addresses ?? [];
-    const failures = await this.#updateRoutes([...new Set([...this.endpoints, ...discovered])], refreshTimeoutMs);
+    const failures = await this.#updateRoutes([...new Set([...this.endpoints, ...discovered])], Infinity);
     for (const partition of partitions) {
       if (partition.leader === "") partition.lastFailure = createFailure(joinMessages(failures));
     }

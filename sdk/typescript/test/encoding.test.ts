@@ -103,9 +103,10 @@ test("encodes a Hello", () => {
     requestsRoutes: true,
     gatewaySeed: 2 ** 32 - 1,
     tokenName: "",
+    address: "node-1:7400",
     clusterId: lastHash,
   };
-  const frame = encodeHello(hello.token, true, hello.gatewaySeed, hello.clusterId);
+  const frame = encodeHello(hello.token, true, hello.gatewaySeed, hello.clusterId, hello.address);
   expect(generated.Hello.decode(getFrameMessage(frame))).toEqual(hello);
 });
 

@@ -1,6 +1,8 @@
+import dns from "node:dns";
 import { once } from "node:events";
 import { createServer as createHttp2Server } from "node:http2";
 import { type AddressInfo, createServer, type Server, Socket } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Dispatcher } from "../src/dispatcher.js";
 import { magic } from "../src/frames.js";
@@ -74,4 +76,44 @@ test("counts a handshake that fails after its call has timed out", async () => {
   await expect(status).rejects.toThrow("timed out");
   (await accepted)[0].destroy();
   await expect.poll(() => dispatcher.routes.findPartition(0n).failureCount, { timeout: 20_000 }).toBeGreaterThan(0);
+});
+
+/** Returns a dispatcher whose only route has a name for the leader, which `lookup` resolves. */
+async function createNamedDispatcher(lookup: () => Promise<string[]>) {
+  const port = Number((await cluster.findLeader()).grpc_address.split(":")[1]);
+  const lookupAll = async () => (await lookup()).map((address) => ({ address, family: 4 }));
+  const spy = vi.spyOn(dns.promises, "lookup").mockImplementation(lookupAll as never);
+  const addresses = [`node.invalid:${port}`];
+  const dispatcher = new Dispatcher({ endpoints: addresses });
+  onTestFinished(() => {
+    dispatcher.close();
+    spy.mockRestore();
+  });
+  dispatcher.routes.applyRoutes([
+    { firstHash: 0n, lastHash: maxHash, addresses, leaderAddress: "", isSenderLeading: false, fallbackAddresses: [] },
+  ]);
+  const operation = {
+    listPartition: { firstHash: 0n, prefix: "", afterSessionId: "", limit: 1, acceptsShortPage: true },
+  };
+  return { port, sendRequest: () => dispatcher.execute(operation, { hash: 0n }, {}) };
+}
+
+test("uses a name whose lookup takes longer than a handshake may", async () => {
+  const { sendRequest } = await createNamedDispatcher(() => sleep(3300, ["127.0.0.1"]));
+  expect(await sendRequest()).toHaveProperty("listPartition");
+});
+
+test("tries each IP address of a name, and resolves it again after a failure", async () => {
+  const lookup = vi
+    .fn<() => Promise<string[]>>()
+    .mockRejectedValueOnce(new Error("EAI_AGAIN"))
+    .mockResolvedValueOnce(["127.0.0.3"])
+    .mockResolvedValue(["127.0.0.2", "127.0.0.3", "127.0.0.1"]);
+  const { port, sendRequest } = await createNamedDispatcher(lookup);
+  const servers = { "127.0.0.2": createResponder(), "127.0.0.3": createServer((socket) => socket.destroy()) };
+  for (const [ipAddress, server] of Object.entries(servers)) {
+    await once(server.listen(port, ipAddress), "listening");
+    onTestFinished(() => void server.close());
+  }
+  expect(await sendRequest()).toHaveProperty("listPartition");
 });

@@ -349,6 +349,11 @@ export interface Hello {
   tokenName: string;
   /** Unless 0, a node that does not belong to this cluster refuses the connection with UNAVAILABLE. */
   clusterId: bigint;
+  /**
+   * The address from a route that the client has dialed. A node refuses the connection with UNAVAILABLE if its
+   * partition map has this address for another node.
+   */
+  address: string;
 }
 
 export interface Error {
@@ -2737,7 +2742,7 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
 };
 
 function createBaseHello(): Hello {
-  return { token: "", requestsRoutes: false, gatewaySeed: 0, tokenName: "", clusterId: 0n };
+  return { token: "", requestsRoutes: false, gatewaySeed: 0, tokenName: "", clusterId: 0n, address: "" };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -2759,6 +2764,9 @@ export const Hello: MessageFns<Hello> = {
         throw new globalThis.Error("value provided for field message.clusterId of type fixed64 too large");
       }
       writer.uint32(41).fixed64(message.clusterId);
+    }
+    if (message.address !== "") {
+      writer.uint32(50).string(message.address);
     }
     return writer;
   },
@@ -2814,6 +2822,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.clusterId = reader.fixed64() as bigint;
+            continue;
+          }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.address = reader.string();
             continue;
           }
         }
