@@ -66,9 +66,6 @@ func (s *adminServer) FinalizeUpgrade(
 	return s.agent.upgrader.FinalizeUpgrade(ctx, request)
 }
 
-// Upgrader returns the part of the agent that handles format versions.
-func (a *Agent) Upgrader() *Upgrader { return a.upgrader }
-
 // requireMap returns the node's map, or an error if it has none.
 func (a *Agent) requireMap() (*clustermap.Map, error) {
 	if !a.HasMap() {

@@ -123,14 +123,17 @@ type AgentOptions struct {
 type Agent struct {
 	*bootstrap.Initializer
 	*viewStore
-	options   AgentOptions
-	nodeID    uint64
-	metrics   *metrics
-	endpoint  *channel.Endpoint
-	ownership *ownership.Monitor
-	joiner    *bootstrap.Joiner
-	recoverer *bootstrap.Recoverer
-	upgrader  *Upgrader
+	options    AgentOptions
+	nodeID     uint64
+	metrics    *metrics
+	endpoint   *channel.Endpoint
+	ownership  *ownership.Monitor
+	joiner     *bootstrap.Joiner
+	recoverer  *bootstrap.Recoverer
+	upgrader   *Upgrader
+	peerReader *PeerReader
+	voters     *LocalVoters
+	status     *statusCollector
 	// signal wakes the agent's task.
 	signal sched.Signal
 
@@ -138,7 +141,6 @@ type Agent struct {
 	clusterID       atomic.Uint64
 	hasRunAsMember  atomic.Bool
 	storeProbeCount atomic.Int32
-	peerReadCount   atomic.Int32
 	machineState    atomic.Pointer[machineState]
 	// plannedMap passes the initial map from the joining task to the agent's task.
 	plannedMap atomic.Pointer[clustermap.Map]
@@ -151,11 +153,10 @@ type Agent struct {
 	// The fields below belong to the agent's task.
 	reporter reporter
 	local    localReplicas
+	bucket   bucketFollower
+	recovery recoveryExecutor
 	leader   *leader
 	lastStep time.Duration
-
-	locationProbe locationProbe
-	publication   manifestPublication
 }
 
 // NewAgent returns an agent that serves the map on disk until Run receives a newer one.
@@ -171,8 +172,9 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	}
 	a.createLocalParts()
 	a.createParts()
+	a.createChannelUsers()
 	a.erasure.loadPendingErasure(a.options.Log.GetMetadata(pendingErasureKey))
-	a.loadBucketState()
+	a.bucket.loadBucketState()
 	a.clusterID.Store(options.Host.ClusterID())
 	// Fence notices must arrive before Run.
 	options.Network.SetHandler(transport.Control, a.endpoint)
@@ -208,7 +210,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		if isMachineChanged || a.getMap() != a.local.appliedMap || a.getTimeUntilStep() == 0 {
 			a.takeStep(ctx)
 		}
-		a.confirmLocationByProbes(ctx, tasks)
+		a.bucket.confirmLocationByProbes(ctx, tasks, a.local.groups)
 		a.signal.Wait(ctx, a.getTimeUntilStep())
 	}
 	if err := tasks.Wait(); !errors.Is(err, context.Canceled) {
@@ -273,7 +275,7 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.handleReport(content.Report)
 		case *controllerpb.ControlMessage_ReportReply:
 			a.reporter.handleReportReply(message.FromAddress, content.ReportReply)
-			a.followBucketState(content.ReportReply)
+			a.bucket.followBucketState(content.ReportReply)
 			a.erasure.handleReportReply(content.ReportReply)
 		case *controllerpb.ControlMessage_Invitation:
 			a.reporter.joinRequesterAddress = message.FromAddress
@@ -281,13 +283,13 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 		case *controllerpb.ControlMessage_Probe:
 			a.handleProbe(ctx, tasks, message)
 		case *controllerpb.ControlMessage_ReadIndexPages, *controllerpb.ControlMessage_ReadCachedCommits:
-			a.handlePeerRead(ctx, tasks, message)
+			a.peerReader.handlePeerRead(ctx, tasks, message)
 		case *controllerpb.ControlMessage_CompareLog:
 			a.handleCompareLog(ctx, tasks, message)
 		case *controllerpb.ControlMessage_AbandonmentStep:
-			a.handleAbandonmentStep(ctx, tasks, message)
+			a.recovery.handleAbandonmentStep(ctx, tasks, message)
 		case *controllerpb.ControlMessage_ForceGroups:
-			a.handleForceGroups(message)
+			a.recovery.handleForceGroups(message)
 		default:
 			a.handleLeaderRequest(message)
 		}
@@ -295,8 +297,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 }
 
 // runOnLoop returns the result of callback, which runs on the event loop.
-func runOnLoop[T any](ctx context.Context, a *Agent, callback func() T) (T, error) {
-	return replication.RunOnLoop(ctx, a.options.Host, sched.NoTimeout, func() (T, error) { return callback(), nil })
+func runOnLoop[T any](ctx context.Context, host *replication.Host, callback func() T) (T, error) {
+	return replication.RunOnLoop(ctx, host, sched.NoTimeout, func() (T, error) { return callback(), nil })
 }
 
 // getReportInterval keeps the controller leader's work at 500 reports per second with 1,000 nodes.

@@ -3,8 +3,13 @@ package controller
 import (
 	"bytes"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -48,45 +53,57 @@ func (l *leader) exchangeLastManifestKey(report *controllerpb.NodeReport) string
 	return l.lastManifestKey
 }
 
-func (a *Agent) encodeStoreLocation() []byte {
-	return []byte("store " + a.options.Guard.GetStoreLocation())
+// bucketFollower suspends the node's flushes until its store is known to be current. It belongs to the agent's task.
+type bucketFollower struct {
+	runtime       sched.Runtime
+	log           *logstore.Store
+	guard         *ownership.Guard
+	host          *replication.Host
+	partitions    Partitions
+	endpoint      *channel.Endpoint
+	views         *viewStore
+	locationProbe locationProbe
+}
+
+func (f *bucketFollower) encodeStoreLocation() []byte {
+	return []byte("store " + f.guard.GetStoreLocation())
 }
 
 // loadBucketState must precede the start of the event loop.
-func (a *Agent) loadBucketState() {
-	confirmed := a.options.Log.GetMetadata(confirmedStoreKey)
-	if confirmed != nil && !bytes.Equal(confirmed, a.encodeStoreLocation()) {
-		a.locationProbe.isNeeded = string(confirmed) != unconfirmedStore
-		a.setFlushesSuspended(true)
+func (f *bucketFollower) loadBucketState() {
+	confirmed := f.log.GetMetadata(confirmedStoreKey)
+	if confirmed != nil && !bytes.Equal(confirmed, f.encodeStoreLocation()) {
+		f.locationProbe.isNeeded = string(confirmed) != unconfirmedStore
+		f.setFlushesSuspended(true)
 	}
 }
 
 // followBucketState applies the state in a reply of the controller leader.
-func (a *Agent) followBucketState(reply *controllerpb.ReportReply) {
+func (f *bucketFollower) followBucketState(reply *controllerpb.ReportReply) {
 	if reply.HintEpoch != 0 {
-		a.options.Partitions.SetClusterManifestKey(reply.LastManifestKey)
+		f.partitions.SetClusterManifestKey(reply.LastManifestKey)
 	}
 	switch {
 	case reply.BucketState == controllerpb.BucketState_BUCKET_OUTDATED:
-		a.recordBucketState(true)
+		f.recordBucketState(true)
 	case reply.BucketState == controllerpb.BucketState_BUCKET_CURRENT &&
-		a.options.Guard.HasComparedStores(): // Otherwise the reply may describe another store than this node's.
-		a.recordBucketState(false)
+		f.guard.HasComparedStores(): // Otherwise the reply may describe another store than this node's.
+		f.recordBucketState(false)
 	}
 }
 
-func (a *Agent) recordBucketState(isOutdated bool) {
-	record := a.encodeStoreLocation()
+func (f *bucketFollower) recordBucketState(isOutdated bool) {
+	record := f.encodeStoreLocation()
 	if isOutdated {
 		record = []byte(unconfirmedStore)
 	}
-	a.locationProbe.isNeeded = false
-	if !bytes.Equal(record, a.options.Log.GetMetadata(confirmedStoreKey)) {
-		a.options.Log.SetMetadata(confirmedStoreKey, record)
-		a.setFlushesSuspended(isOutdated)
+	f.locationProbe.isNeeded = false
+	if !bytes.Equal(record, f.log.GetMetadata(confirmedStoreKey)) {
+		f.log.SetMetadata(confirmedStoreKey, record)
+		f.setFlushesSuspended(isOutdated)
 	}
 }
 
-func (a *Agent) setFlushesSuspended(isSuspended bool) {
-	a.options.Host.Post(func() { a.options.Partitions.SetFlushesSuspended(isSuspended) })
+func (f *bucketFollower) setFlushesSuspended(isSuspended bool) {
+	f.host.Post(func() { f.partitions.SetFlushesSuspended(isSuspended) })
 }

@@ -112,7 +112,7 @@ func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 		return // A record keeps its time, so one clock, which may be slow, must not date it.
 	}
 	step := erasureStep{now: now, eraseInterval: l.agent.getEraseInterval() + l.agent.getReportInterval()}
-	input := l.agent.newStatusInput(l.clusterMap, l.observations)
+	input := l.status.newStatusInput(l.clusterMap, l.observations)
 	step.wallTime = input.Now.UnixMicro()
 	step.overdueTime = step.wallTime - status.GetOverdueAge(l.clusterMap, input.EraseDeadline, input.Now).Microseconds()
 	step.knowsHolders = now-l.startTime > getLagTimeout(l.agent)

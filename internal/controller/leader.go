@@ -10,10 +10,8 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
-	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
@@ -40,6 +38,7 @@ type leaderEnvironment struct {
 	getClusterID       func() uint64
 	loadBucketSettings func() *bucketSettings
 	agent              leaderAgent
+	status             *statusCollector
 	// erasureProbeCount counts the running tasks of respondWithStatus.
 	erasureProbeCount atomic.Int32
 }
@@ -47,8 +46,6 @@ type leaderEnvironment struct {
 // leaderAgent is what every node can do, and the leader does too.
 type leaderAgent interface {
 	agentIntervals
-	newStatusInput(clusterMap *clustermap.Map, observed *observations) status.Input
-	buildStatus(input status.Input) *pb.ClusterStatus
 	newReportReply(report *controllerpb.NodeReport) *controllerpb.ReportReply
 	sendReportReply(report *controllerpb.NodeReport, reply *controllerpb.ReportReply)
 }

@@ -72,7 +72,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	if clusterMap != previousMap {
 		successions = clusterMap.GetSuccessions()
 	}
-	snapshots, err := runOnLoop(ctx, a, func() []replicaSnapshot {
+	snapshots, err := runOnLoop(ctx, a.options.Host, func() []replicaSnapshot {
 		if clusterMap != previousMap {
 			a.local.applyNodes(clusterMap)
 		}

@@ -25,23 +25,25 @@ type locationProbe struct {
 }
 
 // confirmLocationByProbes starts or finishes a round. A node that leads no group has nothing to flush, and starts none.
-func (a *Agent) confirmLocationByProbes(ctx context.Context, tasks *sched.Group) {
-	probe, now := &a.locationProbe, a.options.Runtime.Elapsed()
+func (f *bucketFollower) confirmLocationByProbes(
+	ctx context.Context, tasks *sched.Group, localGroups []*controllerpb.GroupReport,
+) {
+	probe, now := &f.locationProbe, f.runtime.Elapsed()
 	switch {
 	case !probe.isNeeded, probe.result != nil && !probe.result.IsSet():
 	case probe.result != nil:
 		if isCurrent, _ := probe.result.Wait(ctx, sched.NoTimeout); isCurrent {
-			a.recordBucketState(false)
+			f.recordBucketState(false)
 		}
 		probe.result, probe.nextRoundTime = nil, now+locationProbeInterval
-	case !slices.ContainsFunc(a.local.groups, (*controllerpb.GroupReport).GetIsLeading):
+	case !slices.ContainsFunc(localGroups, (*controllerpb.GroupReport).GetIsLeading):
 		probe.nextRoundTime = now + locationProbeInterval
-	case now >= probe.nextRoundTime && a.options.Guard.HasComparedStores():
-		result, clusterMap := sched.NewFuture[bool](a.options.Runtime), a.getMap()
+	case now >= probe.nextRoundTime && f.guard.HasComparedStores():
+		result, clusterMap := sched.NewFuture[bool](f.runtime), f.views.getMap()
 		probe.result = result
 		tasks.Go(func() error {
 			observed := newObservations()
-			for index, report := range a.endpoint.ProbeNodes(ctx, clusterMap.Nodes, locationProbeInterval) {
+			for index, report := range f.endpoint.ProbeNodes(ctx, clusterMap.Nodes, locationProbeInterval) {
 				if id := clusterMap.Nodes[index].Id; report.GetNode().GetId() == id {
 					observed.reports[id] = report
 				}

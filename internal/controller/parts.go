@@ -36,7 +36,7 @@ func (a *Agent) createLocalParts() {
 	}
 }
 
-// createParts connects the agent to the control channel, the packages ownership and bootstrap, and the leader.
+// createParts connects the agent to the control channel, and to the packages ownership and bootstrap.
 func (a *Agent) createParts() {
 	options := &a.options
 	a.endpoint = channel.NewEndpoint(channel.Options{
@@ -62,14 +62,46 @@ func (a *Agent) createParts() {
 		LocalNode: node, Ownership: a.ownership, Store: options.Store, ReadSettings: a.readInitialSettings,
 	})
 	a.recoverer = &bootstrap.Recoverer{LocalNode: node, Cluster: recoveredCluster{a}, Ownership: a.ownership}
+}
+
+// createChannelUsers creates the parts in this package that need the results of createParts.
+func (a *Agent) createChannelUsers() {
+	options := &a.options
+	a.peerReader = &PeerReader{
+		runtime: options.Runtime, address: options.Address, endpoint: a.endpoint, views: a.viewStore,
+		readIndexPages: options.ReadIndexPages, readCachedCommits: options.ReadCachedCommits,
+	}
+	a.voters = &LocalVoters{nodeID: a.nodeID, host: options.Host, endpoint: a.endpoint, views: a.viewStore}
+	a.bucket = bucketFollower{
+		runtime: options.Runtime, log: options.Log, guard: options.Guard, host: options.Host,
+		partitions: options.Partitions, endpoint: a.endpoint, views: a.viewStore,
+	}
+	a.recovery = recoveryExecutor{
+		runtime: options.Runtime, host: options.Host, partitions: options.Partitions, endpoint: a.endpoint, agent: a,
+	}
+	a.status = &statusCollector{
+		runtime: options.Runtime, address: options.Address, version: options.Version,
+		flushInterval: options.FlushInterval, settings: options.Settings, formats: options.Formats,
+		guard: options.Guard, joiner: a.joiner, endpoint: a.endpoint, views: a.viewStore,
+		getClusterID: a.clusterID.Load, refusesConnection: options.RefusesConnection, agent: a,
+	}
 	a.upgrader = &Upgrader{formats: options.Formats, host: options.Host, endpoint: a.endpoint, agent: a}
 	a.leaderEnvironment = &leaderEnvironment{
-		formats: options.Formats,
+		formats: options.Formats, status: a.status,
 		runtime: options.Runtime, logger: options.Logger, metrics: a.metrics, endpoint: a.endpoint,
 		address: options.Address, deadNodeTimeout: options.DeadNodeTimeout, postToLoop: options.Host.Post,
 		getClusterID: a.clusterID.Load, loadBucketSettings: a.settingsUploader.bucketSettings.Load, agent: a,
 	}
 }
+
+// Upgrader returns the part that handles format versions.
+func (a *Agent) Upgrader() *Upgrader { return a.upgrader }
+
+// PeerReader returns the part that reads from other replicas.
+func (a *Agent) PeerReader() *PeerReader { return a.peerReader }
+
+// LocalVoters returns the part that checks the node's voters.
+func (a *Agent) LocalVoters() *LocalVoters { return a.voters }
 
 // runMembership joins a cluster if necessary, and then fences the clusters that it has replaced.
 func (a *Agent) runMembership(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -24,9 +26,20 @@ const (
 	maxPeerReadCount = 16
 )
 
+// PeerReader reads flushed data from the disks of other replicas, and serves their reads of this one.
+type PeerReader struct {
+	runtime           sched.Runtime
+	address           string
+	endpoint          *channel.Endpoint
+	views             *viewStore
+	readIndexPages    func(file *formatpb.IndexFile, offset int64) ([]byte, error)
+	readCachedCommits commitcache.ReadFunc
+	readCount         atomic.Int32
+}
+
 // FetchIndexPages returns stored pages of an index file from the first other replica that has them.
-func (a *Agent) FetchIndexPages(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
-	response, err := a.callPeers(ctx, keyspace.GetRange(file), &message{
+func (r *PeerReader) FetchIndexPages(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
+	response, err := r.callPeers(ctx, keyspace.GetRange(file), &message{
 		Content: &controllerpb.ControlMessage_ReadIndexPages{
 			ReadIndexPages: &controllerpb.IndexPagesRequest{File: file, Offset: offset},
 		},
@@ -35,11 +48,11 @@ func (a *Agent) FetchIndexPages(ctx context.Context, file *formatpb.IndexFile, o
 }
 
 // FetchCachedCommits is the commitcache.ReadFunc of the session's other replicas.
-func (a *Agent) FetchCachedCommits(
+func (r *PeerReader) FetchCachedCommits(
 	ctx context.Context, sessionID string, rewriteVersion, low, high uint64,
 ) (commits []format.Commit, err error) {
 	hash := uint64(keyspace.HashSessionID(sessionID))
-	response, err := a.callPeers(ctx, keyspace.Range{First: hash, Last: hash}, &message{
+	response, err := r.callPeers(ctx, keyspace.Range{First: hash, Last: hash}, &message{
 		Content: &controllerpb.ControlMessage_ReadCachedCommits{ReadCachedCommits: &controllerpb.CachedCommitsRequest{
 			SessionId: []byte(sessionID), RewriteVersion: rewriteVersion, LowIndex: low, HighIndex: high,
 		}},
@@ -54,13 +67,13 @@ func (a *Agent) FetchCachedCommits(
 }
 
 // callPeers returns the first successful response of the other replicas of hashRange.
-func (a *Agent) callPeers(ctx context.Context, hashRange keyspace.Range, request *message) (*message, error) {
+func (r *PeerReader) callPeers(ctx context.Context, hashRange keyspace.Range, request *message) (*message, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	result, calls := sched.NewFuture[*message](a.options.Runtime), sched.NewGroup(a.options.Runtime, 0)
-	for _, peer := range a.findPeers(hashRange) {
+	result, calls := sched.NewFuture[*message](r.runtime), sched.NewGroup(r.runtime, 0)
+	for _, peer := range r.findPeers(hashRange) {
 		calls.Go(func() error {
-			response, err := a.endpoint.Call(ctx, peer.Address, &message{ToNodeId: peer.Id, Content: request.Content},
+			response, err := r.endpoint.Call(ctx, peer.Address, &message{ToNodeId: peer.Id, Content: request.Content},
 				peerReadTimeout)
 			if err == nil {
 				result.Set(response, nil)
@@ -77,8 +90,8 @@ func (a *Agent) callPeers(ctx context.Context, hashRange keyspace.Range, request
 }
 
 // findPeers returns the other members of the local groups that overlap hashRange.
-func (a *Agent) findPeers(hashRange keyspace.Range) (peers []*clustermap.Node) {
-	current := a.view.Load()
+func (r *PeerReader) findPeers(hashRange keyspace.Range) (peers []*clustermap.Node) {
+	current := r.views.view.Load()
 	for _, group := range current.localGroups {
 		if group.FirstHash == GroupID || !keyspace.GetRange(group).OverlapsRange(hashRange) {
 			continue
@@ -86,7 +99,7 @@ func (a *Agent) findPeers(hashRange keyspace.Range) (peers []*clustermap.Node) {
 		for _, member := range group.Membership.GetMembers() {
 			address := current.clusterMap.GetMemberAddress(member)
 			isListed := func(peer *clustermap.Node) bool { return peer.Id == member.NodeId }
-			if address != a.options.Address && !slices.ContainsFunc(peers, isListed) {
+			if address != r.address && !slices.ContainsFunc(peers, isListed) {
 				peers = append(peers, &clustermap.Node{Id: member.NodeId, Address: address})
 			}
 		}
@@ -95,29 +108,29 @@ func (a *Agent) findPeers(hashRange keyspace.Range) (peers []*clustermap.Node) {
 }
 
 // handlePeerRead reads the disk in another task. The sender repeats a request that it drops.
-func (a *Agent) handlePeerRead(ctx context.Context, tasks *sched.Group, request *message) {
-	if a.peerReadCount.Load() >= maxPeerReadCount {
+func (r *PeerReader) handlePeerRead(ctx context.Context, tasks *sched.Group, request *message) {
+	if r.readCount.Load() >= maxPeerReadCount {
 		return
 	}
-	a.peerReadCount.Add(1)
+	r.readCount.Add(1)
 	tasks.Go(func() error {
-		defer a.peerReadCount.Add(-1)
-		response, err := a.readForPeer(ctx, request)
+		defer r.readCount.Add(-1)
+		response, err := r.readForPeer(ctx, request)
 		if err != nil {
-			response = channel.NewErrorResponse(codes.NotFound, "%s: %v", a.options.Address, err)
+			response = channel.NewErrorResponse(codes.NotFound, "%s: %v", r.address, err)
 		}
-		a.endpoint.Respond(request, response)
+		r.endpoint.Respond(request, response)
 		return nil
 	})
 }
 
-func (a *Agent) readForPeer(ctx context.Context, request *message) (*message, error) {
+func (r *PeerReader) readForPeer(ctx context.Context, request *message) (*message, error) {
 	if content := request.GetReadIndexPages(); content != nil {
-		pages, err := a.options.ReadIndexPages(content.File, content.Offset)
+		pages, err := r.readIndexPages(content.File, content.Offset)
 		return &message{Content: &controllerpb.ControlMessage_IndexPages{IndexPages: pages}}, err
 	}
 	content, cached := request.GetReadCachedCommits(), &controllerpb.CachedCommits{}
-	commits, err := a.options.ReadCachedCommits(ctx, string(content.GetSessionId()), content.GetRewriteVersion(),
+	commits, err := r.readCachedCommits(ctx, string(content.GetSessionId()), content.GetRewriteVersion(),
 		content.GetLowIndex(), content.GetHighIndex())
 	for _, commit := range commits {
 		cached.Commits = append(cached.Commits, &controllerpb.CachedCommits_Commit{

@@ -11,15 +11,15 @@ import (
 
 func TestConcurrentReadsOfIndexPagesAreBounded(t *testing.T) {
 	var readCount atomic.Int64
-	agent, tasks, released := &Agent{}, sched.NewGroup(sched.NewSystemRuntime(), 0), make(chan struct{})
-	agent.options.ReadIndexPages = func(*formatpb.IndexFile, int64) ([]byte, error) {
+	reader, tasks, released := &PeerReader{}, sched.NewGroup(sched.NewSystemRuntime(), 0), make(chan struct{})
+	reader.readIndexPages = func(*formatpb.IndexFile, int64) ([]byte, error) {
 		readCount.Add(1)
 		<-released
 		return nil, nil
 	}
 	for range 160 {
 		content := &controllerpb.ControlMessage_ReadIndexPages{ReadIndexPages: &controllerpb.IndexPagesRequest{}}
-		agent.handlePeerRead(t.Context(), tasks, &message{Content: content})
+		reader.handlePeerRead(t.Context(), tasks, &message{Content: content})
 	}
 	close(released)
 	if err := tasks.Wait(); err != nil || readCount.Load() != 16 {

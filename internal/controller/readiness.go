@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -34,20 +35,28 @@ func (a *Agent) CheckMembership() error {
 	return nil
 }
 
+// LocalVoters compares the node's voting replicas with what their groups need.
+type LocalVoters struct {
+	nodeID   uint64
+	host     *replication.Host
+	endpoint *channel.Endpoint
+	views    *viewStore
+}
+
 // CheckReplicas returns nil if every group that depends on this node has it as a voter, and has a leader.
 // A group with three other voters does not depend on it, so a node stays ready while it receives the
 // replicas of a dead one. It runs on the event loop.
-func (a *Agent) CheckReplicas() error {
-	groups := a.ListVotingGroups()
-	if len(groups) == 0 && a.view.Load().controllerAddress == "" {
+func (v *LocalVoters) CheckReplicas() error {
+	groups := v.ListVotingGroups()
+	if len(groups) == 0 && v.views.view.Load().controllerAddress == "" {
 		return errors.New("the node has no replica and no contact with the controller")
 	}
-	for _, record := range a.getMap().Groups {
-		if !slices.Contains(record.TargetNodeIds, a.nodeID) {
+	for _, record := range v.views.getMap().Groups {
+		if !slices.Contains(record.TargetNodeIds, v.nodeID) {
 			continue
 		}
-		isRequired := lacksVoters(record) || slices.Contains(listVoters(record.Membership), a.nodeID)
-		if isRequired && !slices.Contains(groups, a.options.Host.GetGroup(record.FirstHash)) {
+		isRequired := lacksVoters(record) || slices.Contains(listVoters(record.Membership), v.nodeID)
+		if isRequired && !slices.Contains(groups, v.host.GetGroup(record.FirstHash)) {
 			return fmt.Errorf("group %s: the replica is being rebuilt", clustermap.FormatGroupID(record.FirstHash))
 		}
 	}
@@ -72,28 +81,28 @@ func checkVotingGroup(group *replication.Group) error {
 }
 
 // ListVotingGroups returns the local replicas that are voters. It runs on the event loop.
-func (a *Agent) ListVotingGroups() []*replication.Group {
-	return slices.DeleteFunc(slices.Clone(a.options.Host.Groups()), func(group *replication.Group) bool {
-		return !slices.Contains(listVoters(group.Membership()), a.nodeID)
+func (v *LocalVoters) ListVotingGroups() []*replication.Group {
+	return slices.DeleteFunc(slices.Clone(v.host.Groups()), func(group *replication.Group) bool {
+		return !slices.Contains(listVoters(group.Membership()), v.nodeID)
 	})
 }
 
 // QueryLeaderIndexes asks the leaders of the voting groups for their last log index, and returns the
 // answers by group ID.
-func (a *Agent) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64, error) {
-	leaders, err := runOnLoop(ctx, a, func() (leaders []*clustermap.Node) {
-		for _, group := range a.ListVotingGroups() {
+func (v *LocalVoters) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64, error) {
+	leaders, err := runOnLoop(ctx, v.host, func() (leaders []*clustermap.Node) {
+		for _, group := range v.ListVotingGroups() {
 			member := group.Leader()
 			isListed := func(node *clustermap.Node) bool { return node.Id == member.NodeId }
 			if member != nil && !slices.ContainsFunc(leaders, isListed) {
-				address := a.options.Host.GetAddress(member)
+				address := v.host.GetAddress(member)
 				leaders = append(leaders, &clustermap.Node{Id: member.NodeId, Address: address})
 			}
 		}
 		return leaders
 	})
 	lastIndexes := map[uint64]uint64{}
-	for _, report := range a.endpoint.ProbeNodes(ctx, leaders, timeouts.ControllerCall) {
+	for _, report := range v.endpoint.ProbeNodes(ctx, leaders, timeouts.ControllerCall) {
 		for _, replica := range report.GetGroups() {
 			if replica.IsLeading {
 				lastIndexes[replica.FirstHash] = replica.LastIndex

@@ -41,9 +41,22 @@ func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, reques
 	})
 }
 
+// recoveryExecutor applies the steps of recover to the node's replicas. It belongs to the agent's task.
+type recoveryExecutor struct {
+	runtime    sched.Runtime
+	host       *replication.Host
+	partitions Partitions
+	endpoint   *channel.Endpoint
+	agent      interface {
+		exchangeWithGroups(ctx context.Context) error
+		newReportMessage() *message
+	}
+	publication manifestPublication
+}
+
 // handleForceGroups answers once the forced memberships are durable.
-func (a *Agent) handleForceGroups(request *message) {
-	host, loss := a.options.Host, request.GetForceGroups()
+func (r *recoveryExecutor) handleForceGroups(request *message) {
+	host, loss := r.host, request.GetForceGroups()
 	host.Post(func() {
 		for _, nodeID := range loss.NodeIds {
 			host.MarkNodeRemoved(nodeID)
@@ -60,10 +73,10 @@ func (a *Agent) handleForceGroups(request *message) {
 			if group.FirstHash == GroupID {
 				host.ForceMembership(GroupID, forced)
 			} else {
-				a.options.Partitions.ForcePartition(group.FirstHash, loss.Generation, forced)
+				r.partitions.ForcePartition(group.FirstHash, loss.Generation, forced)
 			}
 		}
-		host.AfterSync(func() { a.endpoint.Respond(request, &message{}) })
+		host.AfterSync(func() { r.endpoint.Respond(request, &message{}) })
 	})
 }
 
@@ -76,19 +89,19 @@ func (c recoveredCluster) StoreSettings(ctx context.Context, settings *pb.Cluste
 	return err
 }
 
-func (a *Agent) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, request *message) {
-	host, partitions := a.options.Host, a.options.Partitions
+func (r *recoveryExecutor) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, request *message) {
+	host, partitions := r.host, r.partitions
 	host.Post(func() { partitions.SuspendWrites(suspensionTimeout) })
-	if a.exchangeWithGroups(ctx) != nil {
+	if r.agent.exchangeWithGroups(ctx) != nil {
 		return
 	}
 	if request.GetAbandonmentStep() != controllerpb.AbandonmentStep_ABANDON_LOG {
-		a.confirmSuspension(ctx, tasks, request)
+		r.confirmSuspension(ctx, tasks, request)
 		return
 	}
-	a.endpoint.Respond(request, a.newReportMessage())
+	r.endpoint.Respond(request, r.agent.newReportMessage())
 	tasks.Go(func() error {
-		if sched.Sleep(ctx, a.options.Runtime, bootstrap.AbandonmentDelay) == nil {
+		if sched.Sleep(ctx, r.runtime, bootstrap.AbandonmentDelay) == nil {
 			host.Post(func() {
 				host.Fail(&bootstrap.AbandonedError{HasUnflushedWrites: partitions.HasUnflushedWrites()})
 			})
@@ -99,19 +112,19 @@ func (a *Agent) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, r
 
 // confirmSuspension first publishes the manifests of the unpublished snapshots that release 0.4.0 has left. Each has
 // replaced the entries of acknowledged writes, and a restore finds their flush only through its manifest.
-func (a *Agent) confirmSuspension(ctx context.Context, tasks *sched.Group, request *message) {
-	manifests, err := runOnLoop(ctx, a, a.options.Partitions.ListPendingManifests)
+func (r *recoveryExecutor) confirmSuspension(ctx context.Context, tasks *sched.Group, request *message) {
+	manifests, err := runOnLoop(ctx, r.host, r.partitions.ListPendingManifests)
 	if err != nil {
 		return
 	}
-	response := a.newReportMessage()
+	response := r.agent.newReportMessage()
 	if len(manifests) == 0 {
-		a.endpoint.Respond(request, response)
+		r.endpoint.Respond(request, response)
 		return
 	}
 	response = response.CloneVT() // The report shares memory with the agent's task.
-	a.startPublication(ctx, tasks, manifests)
-	result, hasAllManifests := a.publication.result, a.publication.containsAll(manifests)
+	r.startPublication(ctx, tasks, manifests)
+	result, hasAllManifests := r.publication.result, r.publication.containsAll(manifests)
 	tasks.Go(func() error {
 		publicationErr, waitErr := result.Wait(ctx, bootstrap.PublicationWaitTimeout)
 		if publicationErr != nil {
@@ -121,7 +134,7 @@ func (a *Agent) confirmSuspension(ctx context.Context, tasks *sched.Group, reque
 			response = channel.NewErrorResponse(bootstrap.PublicationPendingCode,
 				"the manifests of %d snapshots are still being published", len(manifests))
 		}
-		a.endpoint.Respond(request, response)
+		r.endpoint.Respond(request, response)
 		return nil
 	})
 }
@@ -140,8 +153,8 @@ func (p *manifestPublication) containsAll(manifests []*format.Manifest) bool {
 
 // startPublication does nothing while a publication runs, or if this suspension has already published manifests.
 // A later suspension repeats it, because the bucket may have changed.
-func (a *Agent) startPublication(ctx context.Context, tasks *sched.Group, manifests []*format.Manifest) {
-	p, runtime := &a.publication, a.options.Runtime
+func (r *recoveryExecutor) startPublication(ctx context.Context, tasks *sched.Group, manifests []*format.Manifest) {
+	p, runtime := &r.publication, r.runtime
 	isSameSuspension := runtime.Elapsed()-p.lastRequestTime < suspensionTimeout
 	p.lastRequestTime = runtime.Elapsed()
 	if p.result != nil {
@@ -150,14 +163,14 @@ func (a *Agent) startPublication(ctx context.Context, tasks *sched.Group, manife
 			return
 		}
 	}
-	host, synced, result := a.options.Host, sched.NewFuture[struct{}](runtime), sched.NewFuture[error](runtime)
+	host, synced, result := r.host, sched.NewFuture[struct{}](runtime), sched.NewFuture[error](runtime)
 	p.manifests, p.result = manifests, result
 	// Such a snapshot may be committed only once this node has synced it.
 	host.Post(func() { host.AfterSync(func() { synced.Set(struct{}{}, nil) }) })
 	tasks.Go(func() error {
 		_, err := synced.Wait(ctx, suspensionTimeout)
 		if err == nil {
-			err = a.options.Partitions.PublishPendingManifests(ctx, manifests)
+			err = r.partitions.PublishPendingManifests(ctx, manifests)
 		}
 		result.Set(err, nil)
 		return nil

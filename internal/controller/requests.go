@@ -74,7 +74,7 @@ func (l *leader) serveRequests(draft *clustermap.Draft, now time.Duration) {
 }
 
 func (l *leader) serveStatus(now time.Duration) *message {
-	status := l.agent.buildStatus(l.agent.newStatusInput(l.observations.correctMap(l.clusterMap), l.observations))
+	status := l.status.buildStatus(l.status.newStatusInput(l.observations.correctMap(l.clusterMap), l.observations))
 	if !status.IsHealthy && now-l.startTime < l.agent.getUnreachableTimeout() {
 		return channel.NewErrorResponse(codes.Unavailable, "the controller leader has no report from some nodes yet")
 	}

@@ -160,10 +160,10 @@ func (n *Node) open() (err error) {
 	}
 	n.trees, err = tree.NewIndexStore(tree.Options{
 		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
-			return n.agent.FetchIndexPages(ctx, file, offset)
+			return n.agent.PeerReader().FetchIndexPages(ctx, file, offset)
 		},
 		ReadPeerCaches: func(ctx context.Context, id string, version, low, high uint64) ([]format.Commit, error) {
-			return n.agent.FetchCachedCommits(ctx, id, version, low, high)
+			return n.agent.PeerReader().FetchCachedCommits(ctx, id, version, low, high)
 		},
 		Layout: c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7,

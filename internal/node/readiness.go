@@ -76,18 +76,19 @@ func (n *Node) checkReplicas() error {
 		return err
 	}
 	return n.queryLoop(func() error {
-		return cmp.Or(n.agent.CheckReplicas(), n.partitions.CheckWritable(n.agent.ListVotingGroups()))
+		voters := n.agent.LocalVoters()
+		return cmp.Or(voters.CheckReplicas(), n.partitions.CheckWritable(voters.ListVotingGroups()))
 	})
 }
 
 // checkCaughtUp returns nil if each voter applies its leader's whole log within unreadyCheckInterval.
 func (n *Node) checkCaughtUp() error {
-	leaderIndexes, err := n.agent.QueryLeaderIndexes(n.ctx)
+	leaderIndexes, err := n.agent.LocalVoters().QueryLeaderIndexes(n.ctx)
 	if err != nil {
 		return err
 	}
 	compareIndexes := func() error {
-		for _, group := range n.agent.ListVotingGroups() {
+		for _, group := range n.agent.LocalVoters().ListVotingGroups() {
 			name := clustermap.FormatGroupID(group.ID())
 			leaderIndex, hasAnswered := leaderIndexes[group.ID()]
 			if !hasAnswered {
