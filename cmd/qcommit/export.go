@@ -19,9 +19,9 @@ func init() { commandConstructors = append(commandConstructors, newExportCommand
 
 type exportFlags struct {
 	retryingStoreFlags
-	feed                                                   feedFlags
-	prefix, encoding, format, outputDirectory, resumeToken string
-	shard                                                  bucket.Shard
+	feed                                                    feedFlags
+	prefix, encoding, format, outputDirectory, resumeCursor string
+	shard                                                   bucket.Shard
 }
 
 func newExportCommand() *cobra.Command {
@@ -53,7 +53,7 @@ once. It skips nothing: damage stops its partition with an error.`,
 		"json where possible, or base64 for every commit")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "",
 		"write one file per session to this new or empty directory; with --cursor-file, one file per batch")
-	command.Flags().StringVar(&flags.resumeToken, "resume", "", "continue with the token of an interrupted export")
+	command.Flags().StringVar(&flags.resumeCursor, "resume", "", "continue with the cursor of an interrupted export")
 	command.Flags().Func("shard", "export one of COUNT disjoint parts of the sessions: `INDEX/COUNT`, from 0/COUNT on",
 		func(text string) (err error) {
 			flags.shard, err = bucket.ParseShard(text)
@@ -70,7 +70,7 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	if err := f.validateFlags(command); err != nil {
 		return err
 	}
-	cursor, err := f.parseResumeToken()
+	cursor, err := f.parseResumeCursor()
 	if err != nil {
 		return err
 	}
@@ -91,10 +91,10 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	return f.runSnapshot(command, store, options)
 }
 
-// parseResumeToken returns nil without --resume. It replaces "latest" in f.backupID by the token's backup.
-func (f *exportFlags) parseResumeToken() (cursor *bucket.ExportCursor, err error) {
-	if f.resumeToken != "" {
-		if cursor, err = bucket.ParseExportCursor(f.resumeToken); err != nil {
+// parseResumeCursor returns nil without --resume. It replaces "latest" in f.backupID by the cursor's backup.
+func (f *exportFlags) parseResumeCursor() (cursor *bucket.ExportCursor, err error) {
+	if f.resumeCursor != "" {
+		if cursor, err = bucket.ParseExportCursor(f.resumeCursor); err != nil {
 			return nil, fmt.Errorf("--resume: %w", err)
 		}
 		if f.backupID == backup.LatestID && cursor.Source.BackupID != "" {

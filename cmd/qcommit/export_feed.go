@@ -53,7 +53,7 @@ func (f *exportFlags) validateFlags(command *cobra.Command) error {
 		return errors.New("--poll-interval requires --follow")
 	case f.feed.pollInterval <= 0:
 		return fmt.Errorf("--poll-interval is %v; expected more than 0", f.feed.pollInterval)
-	case isFeed && (f.resumeToken != "" || f.backupID != ""):
+	case isFeed && (f.resumeCursor != "" || f.backupID != ""):
 		return errors.New("--cursor-file cannot be combined with --resume or --backup")
 	case isFeed && isParquet && f.outputDirectory == "":
 		return errors.New("--format parquet with --cursor-file requires --output-dir, which gets one file per batch")

@@ -17,13 +17,6 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	// splitPollInterval is the period at which Split looks for the halves in the map.
-	splitPollInterval = 50 * time.Millisecond
-	// splitTimeout also covers the flush that precedes a split.
-	splitTimeout = time.Minute
-)
-
 // NewAdminServer returns the gRPC service Admin of the agent's node.
 func NewAdminServer(agent *Agent) pb.AdminServer { return &adminServer{agent: agent} }
 
@@ -88,7 +81,7 @@ func (a *Agent) callLeader(ctx context.Context, request *message, timeout time.D
 				return response, err
 			}
 		}
-		if err := sched.Sleep(ctx, runtime, pollInterval); err != nil {
+		if err := sched.Sleep(ctx, runtime, timeouts.AgentPollInterval); err != nil {
 			return nil, err
 		}
 	}
@@ -129,14 +122,15 @@ func (a *Agent) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitR
 		return nil, err
 	}
 	parent := clusterMap.FindPartition(hash)
-	_, err = a.callLeader(ctx, &message{Content: &controllerpb.ControlMessage_Split{Split: parent}}, splitTimeout)
+	content := &controllerpb.ControlMessage_Split{Split: parent}
+	_, err = a.callLeader(ctx, &message{Content: content}, timeouts.SplitRequest)
 	if err != nil {
 		return nil, err
 	}
 	// A following call must find the halves in this node's map.
 	for deadline := a.options.Runtime.Elapsed() + timeouts.OperatorRequest; a.getMap().FindPartition(
 		hash).Depth == parent.Depth && a.options.Runtime.Elapsed() < deadline; {
-		if err := sched.Sleep(ctx, a.options.Runtime, splitPollInterval); err != nil {
+		if err := sched.Sleep(ctx, a.options.Runtime, timeouts.SplitPollInterval); err != nil {
 			return nil, err
 		}
 	}

@@ -46,9 +46,6 @@ import (
 const (
 	// GroupID is the ID of the controller's Raft group.
 	GroupID = clustermap.ControllerID
-
-	// pollInterval is the period at which the agent reads the local groups and the leader takes a step.
-	pollInterval = 250 * time.Millisecond
 )
 
 // Partitions is the node's partition manager. Its methods run on the event loop.
@@ -244,7 +241,7 @@ func (a *Agent) followMachine() bool {
 
 // getTimeUntilStep skips the polls between reports while the groups are idle.
 func (a *Agent) getTimeUntilStep() time.Duration {
-	nextStep := a.lastStep + pollInterval
+	nextStep := a.lastStep + timeouts.AgentPollInterval
 	if a.leader == nil && a.options.Host.IsIdle() {
 		nextStep = max(nextStep, a.reporter.nextReport)
 	}
@@ -277,9 +274,9 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.reporter.handleReportReply(message.FromAddress, content.ReportReply)
 			a.bucket.followBucketState(content.ReportReply)
 			a.erasure.handleReportReply(content.ReportReply)
-		case *controllerpb.ControlMessage_Invitation:
+		case *controllerpb.ControlMessage_JoinRequest:
 			a.reporter.joinRequesterAddress = message.FromAddress
-			a.joiner.HandleJoinRequest(content.Invitation.GetClusterId(), message.FromAddress)
+			a.joiner.HandleJoinRequest(content.JoinRequest.GetClusterId(), message.FromAddress)
 		case *controllerpb.ControlMessage_Probe:
 			a.handleProbe(ctx, tasks, message)
 		case *controllerpb.ControlMessage_ReadIndexPages, *controllerpb.ControlMessage_ReadCachedCommits:
@@ -303,12 +300,14 @@ func runOnLoop[T any](ctx context.Context, host *replication.Host, callback func
 
 // getReportInterval keeps the controller leader's work at 500 reports per second with 1,000 nodes.
 func (a *Agent) getReportInterval() time.Duration {
-	interval := time.Second
+	interval := timeouts.ReportInterval
 	if len(a.getMap().Nodes) > 200 {
-		interval *= 2
+		interval = timeouts.LargeClusterReportInterval
 	}
-	return max(pollInterval, min(interval, a.options.DeadNodeTimeout/4))
+	return max(timeouts.AgentPollInterval, min(interval, a.options.DeadNodeTimeout/4))
 }
 
 // getUnreachableTimeout returns the age at which a report no longer counts.
-func (a *Agent) getUnreachableTimeout() time.Duration { return 3*a.getReportInterval() + pollInterval }
+func (a *Agent) getUnreachableTimeout() time.Duration {
+	return 3*a.getReportInterval() + timeouts.AgentPollInterval
+}

@@ -9,11 +9,10 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
-	// erasureProbeTimeout leaves most of timeouts.ControllerCall to the response.
-	erasureProbeTimeout = 300 * time.Millisecond
 	// maxErasureProbeCount bounds the status requests that probe the nodes at once.
 	maxErasureProbeCount = 16
 	// maxErasureCheckpointCount bounds the checkpoints of a node per erase interval.
@@ -205,7 +204,7 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 		return
 	}
 	report := l.observations.reports[node.Id]
-	if report == nil && step.now-l.liveness.observedSince < l.agent.getReportInterval()+2*pollInterval {
+	if report == nil && step.now-l.liveness.observedSince < l.agent.getReportInterval()+2*timeouts.AgentPollInterval {
 		l.erasure.hasRecordedHolders = false
 		return // A new leader has no report from some nodes yet.
 	}
@@ -236,9 +235,9 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 }
 
 // getCheckpointInterval grows with recordedDuration, the recorded part of a node's current clean period. A restart
-// or an election therefore discards at most half of a period that exceeds progressSaveInterval.
+// or an election therefore discards at most half of a period that exceeds timeouts.ErasureSaveInterval.
 func (s erasureStep) getCheckpointInterval(recordedDuration time.Duration) time.Duration {
-	return max(progressSaveInterval, min(recordedDuration, s.eraseInterval/maxErasureCheckpointCount))
+	return max(timeouts.ErasureSaveInterval, min(recordedDuration, s.eraseInterval/maxErasureCheckpointCount))
 }
 
 // addErasureCheckpoint adds cleanDuration to the checkpoints of node, and advances its record to those that have
@@ -306,7 +305,7 @@ func (l *leader) respondWithStatus(request, response *message) {
 	})
 	l.runtime.Go(func() {
 		defer l.erasureProbeCount.Add(-1)
-		for _, report := range l.endpoint.ProbeNodes(context.Background(), nodes, erasureProbeTimeout) {
+		for _, report := range l.endpoint.ProbeNodes(context.Background(), nodes, timeouts.ErasureProbe) {
 			total.OldestPendingErasureAgeMs = max(total.OldestPendingErasureAgeMs, report.GetPendingErasureAgeMs())
 		}
 		l.endpoint.Respond(request, response)

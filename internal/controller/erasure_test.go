@@ -7,6 +7,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // Merges put an ancestor's encrypted objects on the delete list, again and again.
@@ -90,15 +91,16 @@ func TestErasureCheckpointCountsTheLocalIntervalOnce(t *testing.T) {
 	for _, pendingAge := range []time.Duration{unresolvedAge + eraseInterval, 4 * eraseInterval} {
 		node, now := &clustermap.Node{PendingErasureTime: 1}, time.Hour
 		for range 20 {
-			now += progressSaveInterval
+			now += timeouts.ErasureSaveInterval
 			erasureStep{
 				eraseInterval: eraseInterval, wallTime: now.Microseconds(), pendingAge: pendingAge,
 				resolvedUntil: (now - unresolvedAge).Microseconds(),
-			}.addErasureCheckpoint(node, progressSaveInterval)
+			}.addErasureCheckpoint(node, timeouts.ErasureSaveInterval)
 		}
 		age := now - time.Duration(node.PendingErasureTime)*time.Microsecond
-		if age < pendingAge || age > pendingAge+progressSaveInterval {
-			t.Errorf("the record has the age %v, expected %v to %v", age, pendingAge, pendingAge+progressSaveInterval)
+		if age < pendingAge || age > pendingAge+timeouts.ErasureSaveInterval {
+			t.Errorf("the record has the age %v, expected %v to %v",
+				age, pendingAge, pendingAge+timeouts.ErasureSaveInterval)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -11,8 +10,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
-
-const formerIdentityPollInterval = 2 * time.Second
 
 // WaitUntilFormerIdentityIsReplaced returns once no group has a replica of the node that used this data
 // directory before. That node may have had another address, and a damaged log does not tell its ID.
@@ -43,7 +40,7 @@ func (a *Agent) WaitUntilFormerIdentityIsReplaced(ctx context.Context, isDiskFul
 				return nil
 			}
 		}
-		if err := sched.Sleep(ctx, a.options.Runtime, formerIdentityPollInterval); err != nil {
+		if err := sched.Sleep(ctx, a.options.Runtime, timeouts.FormerIdentityPollInterval); err != nil {
 			return err
 		}
 	}

@@ -6,11 +6,12 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 )
 
 // comparisonInterval is the period at which the leader compares the nodes' latencies.
-const comparisonInterval = 2 * pollInterval
+const comparisonInterval = 2 * timeouts.AgentPollInterval
 
 func encodeLatencies(latencies replication.Latencies) *controllerpb.NodeLatency {
 	encodeSummary := func(summary replication.LatencySummary) *controllerpb.LatencySummary {

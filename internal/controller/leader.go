@@ -12,16 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-)
-
-const (
-	repairInterval    = time.Second
-	balancingInterval = 2 * time.Second
-	// balancingDelay is how long a new leader measures load before it moves replicas or splits.
-	balancingDelay = 10 * time.Second
-	// settlingDelay postpones balancing after a join or a split, so that nodes that are started
-	// together are placed together, and new partitions have measured rates.
-	settlingDelay = 3 * time.Second
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // leaderEnvironment is all that a leader uses of its node. It outlives the terms.
@@ -92,7 +83,7 @@ func newLeader(environment *leaderEnvironment, state *machineState) *leader {
 		leaderEnvironment: environment, machine: state.machine, term: state.leaderTerm, clusterMap: state.clusterMap,
 		observations: newObservations(), liveness: newLiveness(now), erasure: newErasureTracker(),
 		hintEpoch: environment.runtime.Uint64() | 1, hints: map[uint64]versionedHint{},
-		leaderships: newLeaderships(), startTime: now, lastStep: now, nextBalancing: now + balancingDelay,
+		leaderships: newLeaderships(), startTime: now, lastStep: now, nextBalancing: now + timeouts.BalancingDelay,
 		bucketState: controllerpb.BucketState_BUCKET_UNCHECKED, failedDestinations: map[uint64]failedDestinations{},
 	}
 }
@@ -105,7 +96,7 @@ func (l *leader) setMap(next *clustermap.Map) {
 	}
 	l.clusterMap = next
 	if len(next.Nodes) != len(previous.Nodes) || len(next.Groups) != len(previous.Groups) {
-		l.nextBalancing = max(l.nextBalancing, l.runtime.Elapsed()+settlingDelay)
+		l.nextBalancing = max(l.nextBalancing, l.runtime.Elapsed()+timeouts.SettlingDelay)
 	}
 	changes := next.GetUpdate(next.Epoch, previous.Version)
 	for _, node := range changes.Nodes {
@@ -212,7 +203,7 @@ func (l *leader) updateHints() {
 // planMoves repairs first, then splits, and balances only when neither has anything to do.
 func (l *leader) planMoves(draft *clustermap.Draft, now time.Duration) {
 	if now >= l.nextRepair && l.removeEmptyNodes(draft) {
-		l.nextRepair = now + repairInterval
+		l.nextRepair = now + timeouts.RepairInterval
 		if moves := l.getLayout(draft).PlanRepairs(); len(moves) > 0 {
 			draft.ApplyMoves(moves)
 			return
@@ -221,7 +212,7 @@ func (l *leader) planMoves(draft *clustermap.Draft, now time.Duration) {
 	if now < l.nextBalancing || l.liveness.isMassOutage {
 		return
 	}
-	l.nextBalancing = now + balancingInterval
+	l.nextBalancing = now + timeouts.BalancingInterval
 	splits := placement.PlanSplits(draft.GetRanges(l.observations), draft.CountLiveNodes(l.observations))
 	for _, index := range splits {
 		draft.EditGroup(draft.Groups[index]).IsSplitRequested = true

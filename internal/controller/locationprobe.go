@@ -9,11 +9,9 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 )
-
-// locationProbeInterval is the timeout of a round of probes, and the pause after it.
-const locationProbeInterval = 3 * time.Second
 
 // locationProbe confirms a changed store location while a partition, or the controller, has no quorum. After a gap,
 // only the leaders of all partitions confirm the store.
@@ -35,15 +33,15 @@ func (f *bucketFollower) confirmLocationByProbes(
 		if isCurrent, _ := probe.result.Wait(ctx, sched.NoTimeout); isCurrent {
 			f.recordBucketState(false)
 		}
-		probe.result, probe.nextRoundTime = nil, now+locationProbeInterval
+		probe.result, probe.nextRoundTime = nil, now+timeouts.LocationProbeInterval
 	case !slices.ContainsFunc(localGroups, (*controllerpb.GroupReport).GetIsLeading):
-		probe.nextRoundTime = now + locationProbeInterval
+		probe.nextRoundTime = now + timeouts.LocationProbeInterval
 	case now >= probe.nextRoundTime && f.guard.HasComparedStores():
 		result, clusterMap := sched.NewFuture[bool](f.runtime), f.views.getMap()
 		probe.result = result
 		tasks.Go(func() error {
 			observed := newObservations()
-			for index, report := range f.endpoint.ProbeNodes(ctx, clusterMap.Nodes, locationProbeInterval) {
+			for index, report := range f.endpoint.ProbeNodes(ctx, clusterMap.Nodes, timeouts.LocationProbeInterval) {
 				if id := clusterMap.Nodes[index].Id; report.GetNode().GetId() == id {
 					observed.reports[id] = report
 				}

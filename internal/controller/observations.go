@@ -8,10 +8,8 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
-
-// rateTimeConstant is the time constant of the smoothed rates. It spans several load bursts.
-const rateTimeConstant = 20 * time.Second
 
 // observations implements clustermap.Observations from the reports of the reachable nodes.
 type observations struct {
@@ -87,7 +85,7 @@ func (o *observations) followReports(draft *clustermap.Draft) {
 
 // smoothRates adds the leaders' current rates, as a sample of length elapsed, to the averages.
 func (o *observations) smoothRates(clusterMap *clustermap.Map, elapsed time.Duration) {
-	decay := math.Exp(-elapsed.Seconds() / rateTimeConstant.Seconds())
+	decay := math.Exp(-elapsed.Seconds() / timeouts.RateTimeConstant.Seconds())
 	o.totalRequests, o.totalBytes = 0, 0
 	for _, group := range clusterMap.GetPartitions() {
 		report, rates := o.GetLeaderReport(group), o.rates[group.FirstHash]

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -15,13 +14,12 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 const (
-	// peerReadTimeout is short, because a replica also asks for data that no other one has.
-	peerReadTimeout = 2 * time.Second
 	// maxPeerReadCount bounds the disk reads that other replicas cause at a time.
 	maxPeerReadCount = 16
 )
@@ -74,7 +72,7 @@ func (r *PeerReader) callPeers(ctx context.Context, hashRange keyspace.Range, re
 	for _, peer := range r.findPeers(hashRange) {
 		calls.Go(func() error {
 			response, err := r.endpoint.Call(ctx, peer.Address, &message{ToNodeId: peer.Id, Content: request.Content},
-				peerReadTimeout)
+				timeouts.PeerRead)
 			if err == nil {
 				result.Set(response, nil)
 				cancel()

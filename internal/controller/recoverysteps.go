@@ -13,13 +13,11 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// suspensionTimeout is how long a node refuses writes after each SUSPEND_WRITES.
-const suspensionTimeout = 10 * time.Second
 
 // handleCompareLog answers from another task. The caller repeats a request that is dropped.
 func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, request *message) {
@@ -91,7 +89,7 @@ func (c recoveredCluster) StoreSettings(ctx context.Context, settings *pb.Cluste
 
 func (r *recoveryExecutor) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, request *message) {
 	host, partitions := r.host, r.partitions
-	host.Post(func() { partitions.SuspendWrites(suspensionTimeout) })
+	host.Post(func() { partitions.SuspendWrites(timeouts.WriteSuspension) })
 	if r.agent.exchangeWithGroups(ctx) != nil {
 		return
 	}
@@ -101,7 +99,7 @@ func (r *recoveryExecutor) handleAbandonmentStep(ctx context.Context, tasks *sch
 	}
 	r.endpoint.Respond(request, r.agent.newReportMessage())
 	tasks.Go(func() error {
-		if sched.Sleep(ctx, r.runtime, bootstrap.AbandonmentDelay) == nil {
+		if sched.Sleep(ctx, r.runtime, timeouts.AbandonmentDelay) == nil {
 			host.Post(func() {
 				host.Fail(&bootstrap.AbandonedError{HasUnflushedWrites: partitions.HasUnflushedWrites()})
 			})
@@ -155,7 +153,7 @@ func (p *manifestPublication) containsAll(manifests []*format.Manifest) bool {
 // A later suspension repeats it, because the bucket may have changed.
 func (r *recoveryExecutor) startPublication(ctx context.Context, tasks *sched.Group, manifests []*format.Manifest) {
 	p, runtime := &r.publication, r.runtime
-	isSameSuspension := runtime.Elapsed()-p.lastRequestTime < suspensionTimeout
+	isSameSuspension := runtime.Elapsed()-p.lastRequestTime < timeouts.WriteSuspension
 	p.lastRequestTime = runtime.Elapsed()
 	if p.result != nil {
 		publicationErr, waitErr := p.result.Wait(ctx, 0)
@@ -168,7 +166,7 @@ func (r *recoveryExecutor) startPublication(ctx context.Context, tasks *sched.Gr
 	// Such a snapshot may be committed only once this node has synced it.
 	host.Post(func() { host.AfterSync(func() { synced.Set(struct{}{}, nil) }) })
 	tasks.Go(func() error {
-		_, err := synced.Wait(ctx, suspensionTimeout)
+		_, err := synced.Wait(ctx, timeouts.WriteSuspension)
 		if err == nil {
 			err = r.partitions.PublishPendingManifests(ctx, manifests)
 		}

@@ -15,11 +15,12 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
 	// searchInterval is the period of reports while the controller leader is unknown.
-	searchInterval = 2 * pollInterval
+	searchInterval = 2 * timeouts.AgentPollInterval
 	// maxStoreProbeCount bounds the store reads that probes cause at a time.
 	maxStoreProbeCount = 4
 )
@@ -81,7 +82,7 @@ func (r *reporter) sendReportIfDue(utilization float64) {
 		return
 	}
 	interval := r.agent.getReportInterval()
-	if now-r.lastReply > 2*interval+pollInterval {
+	if now-r.lastReply > 2*interval+timeouts.AgentPollInterval {
 		r.views.setControllerAddress("")
 	}
 	address := r.agent.findControllerLeader()
@@ -91,7 +92,7 @@ func (r *reporter) sendReportIfDue(utilization float64) {
 	if utilization > balancer.BusyUtilization {
 		interval /= 2 // The balancer must see a backlog before its requests time out.
 	}
-	r.nextReport = now + interval - pollInterval/2
+	r.nextReport = now + interval - timeouts.AgentPollInterval/2
 	if address != "" {
 		r.agent.sendReport(address)
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
@@ -13,9 +15,7 @@ const (
 	pendingErasureKey = "pending-erasure/1"
 	// unknownRemovalTime differs from every time that a replica reports.
 	unknownRemovalTime = -1
-	// progressSaveInterval is the period and the resolution of observedRemoval.savedDuration.
-	progressSaveInterval = 30 * time.Second
-	wordSize             = 8
+	wordSize           = 8
 )
 
 // savedRemoval represents all removals with one observedRemoval.savedDuration.
@@ -70,16 +70,17 @@ func (e *localErasure) savePendingErasure() {
 	}
 }
 
-// encodePendingErasure returns the value of pendingErasureKey, whose durations advance once per progressSaveInterval.
+// encodePendingErasure returns the value of pendingErasureKey, whose durations advance once per
+// timeouts.ErasureSaveInterval.
 func (e *localErasure) encodePendingErasure() []byte {
 	if len(e.removals) == 0 && len(e.unrecorded) > 0 {
 		return []byte{1}
 	}
-	if now := e.runtime.Elapsed(); now-e.lastProgressSave >= progressSaveInterval {
+	if now := e.runtime.Elapsed(); now-e.lastProgressSave >= timeouts.ErasureSaveInterval {
 		e.lastProgressSave = now
 		for index, removal := range e.removals {
 			duration := min(removal.resolvedDuration, e.intervals.getEraseInterval())
-			e.removals[index].savedDuration = duration.Truncate(progressSaveInterval)
+			e.removals[index].savedDuration = duration.Truncate(timeouts.ErasureSaveInterval)
 		}
 	}
 	return encodeRemovals(e.removals)

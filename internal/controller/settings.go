@@ -22,9 +22,6 @@ import (
 // ChangeSettings creates a revision after the first. A restore or a recovery discards map versions, so
 // the leader always adopts the highest revision among all copies.
 
-// confirmationLifetime is the time for which one answer of the leader serves all calls of ConfirmSettings.
-const confirmationLifetime = time.Second
-
 // settingsConfirmation holds values that the cluster had at some time after requestedAt.
 type settingsConfirmation struct {
 	values      clustersettings.Values
@@ -39,11 +36,12 @@ func (a *Agent) followSettings() {
 	}
 }
 
-// ConfirmSettings returns nil if a quorum of the controller had these values within confirmationLifetime.
-// A node that was stopped or disconnected may have missed a change.
+// ConfirmSettings returns nil if a quorum of the controller had these values within
+// timeouts.SettingsConfirmationLifetime. A node that was stopped or disconnected may have missed a change.
 func (a *Agent) ConfirmSettings(ctx context.Context, values clustersettings.Values) error {
 	confirmation, now := a.confirmation.Load(), a.options.Runtime.Elapsed()
-	if confirmation == nil || confirmation.values != values || now-confirmation.requestedAt > confirmationLifetime {
+	if confirmation == nil || confirmation.values != values ||
+		now-confirmation.requestedAt > timeouts.SettingsConfirmationLifetime {
 		content := &controllerpb.ControlMessage_GetSettings{GetSettings: &controllerpb.GetSettingsRequest{}}
 		response, err := a.callLeader(ctx, &message{Content: content}, timeouts.OperatorRequest)
 		if err != nil {

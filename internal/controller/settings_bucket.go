@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,15 +12,10 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
-)
-
-const (
-	settingsRetryInterval = 2 * time.Second
-	// settingsCheckInterval is the period at which the leader looks for a lost or damaged object.
-	settingsCheckInterval = time.Minute
 )
 
 func getSettingsKey(revision uint64) string { return bucket.GetSettingsKey(revision) }
@@ -52,7 +46,7 @@ func (l *leader) getBucketSettings() *bucketSettings {
 }
 
 // settingsUploader keeps the bucket's copy current while this node leads the controller. It reads
-// once per term and per settingsCheckInterval, and writes once per revision.
+// once per term and per timeouts.SettingsCheckInterval, and writes once per revision.
 type settingsUploader struct {
 	runtime         sched.Runtime
 	store           objstore.Store
@@ -67,10 +61,10 @@ type settingsUploader struct {
 }
 
 func (u *settingsUploader) runUploads(ctx context.Context) error {
-	for checkTime := u.runtime.Elapsed() + settingsCheckInterval; ctx.Err() == nil; {
+	for checkTime := u.runtime.Elapsed() + timeouts.SettingsCheckInterval; ctx.Err() == nil; {
 		u.signal.Wait(ctx, max(0, checkTime-u.runtime.Elapsed()))
 		if now := u.runtime.Elapsed(); now >= checkTime {
-			checkTime = now + settingsCheckInterval
+			checkTime = now + timeouts.SettingsCheckInterval
 			u.needsRead = true
 		}
 		state := u.getMachineState()
@@ -80,7 +74,7 @@ func (u *settingsUploader) runUploads(ctx context.Context) error {
 		if err := u.uploadSettings(ctx, state); err != nil && ctx.Err() == nil {
 			u.logger.Warn("cannot synchronize the cluster settings with the bucket", "error", err)
 			u.signal.Notify()
-			_ = sched.Sleep(ctx, u.runtime, settingsRetryInterval) // The loop condition checks ctx.
+			_ = sched.Sleep(ctx, u.runtime, timeouts.SettingsRetryInterval) // The loop condition checks ctx.
 		}
 	}
 	return nil

@@ -30,7 +30,7 @@ func (a *Agent) GetSettledStatus(ctx context.Context) (*pb.ClusterStatus, error)
 		if err != nil || !status.IsSettling(result) || runtime.Elapsed() >= deadline {
 			return result, err
 		}
-		if err := sched.Sleep(ctx, runtime, pollInterval); err != nil {
+		if err := sched.Sleep(ctx, runtime, timeouts.AgentPollInterval); err != nil {
 			return nil, err
 		}
 	}

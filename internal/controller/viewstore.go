@@ -6,17 +6,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
-
-// mapWriteInterval is the least time between two writes of the map file.
-const mapWriteInterval = 5 * time.Second
 
 // viewStore holds the node's current view, and keeps a copy of its map on the disk. Any task may read the view.
 type viewStore struct {
@@ -95,7 +92,7 @@ func (s *viewStore) runMapWriter(ctx context.Context) error {
 			s.logger.Warn("cannot write the cluster map file", "error", err)
 			s.saveSignal.Notify()
 		}
-		_ = sched.Sleep(ctx, s.runtime, mapWriteInterval) // The loop condition checks ctx.
+		_ = sched.Sleep(ctx, s.runtime, timeouts.MapWriteInterval) // The loop condition checks ctx.
 	}
 	return nil
 }

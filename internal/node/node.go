@@ -139,7 +139,8 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	n.scheduler = pacing.NewScheduler(c.Runtime)
-	n.formats = clusterformat.NewGate(cmp.Or(c.SupportedFormatVersion, clusterformat.Newest), c.Runtime.Elapsed, c.Logger)
+	supportedVersion := cmp.Or(c.SupportedFormatVersion, clusterformat.Newest)
+	n.formats = clusterformat.NewGate(supportedVersion, c.Runtime.Elapsed, c.Logger)
 	n.verifier = rollback.NewVerifier(rollback.Options{
 		Runtime: c.Runtime, Log: n.log, Store: store, Logger: c.Logger,
 		GetNodeID: func() uint64 { return n.host.NodeID() }, GetClusterID: func() uint64 { return n.host.ClusterID() },

@@ -37,8 +37,8 @@ type peer struct {
 
 	bootID    uint64
 	positions []*rpb.Position
-	// token is issued to the peer's current boot, and echoedToken was issued by the peer.
-	token, echoedToken uint64
+	// nonce is issued to the peer's current boot, and echoedNonce was issued by the peer.
+	nonce, echoedNonce uint64
 
 	// contactStart is the start of the current uninterrupted period of contact.
 	contactStart, lastSend time.Duration
@@ -69,7 +69,7 @@ func (p *peer) isLive(now time.Duration) bool {
 func (h *Host) getPeer(nodeID uint64, address string) *peer {
 	p := h.peers[nodeID]
 	if p == nil {
-		p = &peer{nodeID: nodeID, address: address, token: h.generateID(), lastSend: h.now, createdAt: h.now}
+		p = &peer{nodeID: nodeID, address: address, nonce: h.generateID(), lastSend: h.now, createdAt: h.now}
 		h.peers[nodeID] = p
 		h.sortedPeers = append(h.sortedPeers, p)
 	}
@@ -164,7 +164,7 @@ func (h *Host) fillFrameHeader(p *peer, frame *rpb.Frame) {
 	frame.ProtocolVersion, frame.ClusterId = protocolVersion, h.ClusterID()
 	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = h.nodeID, p.nodeID, h.options.Address
 	frame.Position, frame.WallTime = h.getPosition(), h.options.Runtime.Now().UnixMicro()
-	frame.Token, frame.EchoedToken = p.token, p.echoedToken
+	frame.Nonce, frame.EchoedNonce = p.nonce, p.echoedNonce
 	frame.FormatVersionLimit = uint32(h.options.Formats.GetSupportedVersion()) + 1
 }
 
@@ -261,26 +261,26 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		return
 	}
 	if h.options.Formats.AdmitPeer(frame.FromAddress, getAnnouncedVersion(frame)) != nil {
-		return // The sender never gets its token echoed, so it also ignores the content of this node's frames.
+		return // The sender never gets its nonce echoed, so it also ignores the content of this node's frames.
 	}
 	p := h.getPeer(frame.FromNodeId, frame.FromAddress)
-	p.recordPosition(frame.Position, frame.EchoedToken == p.token)
+	p.recordPosition(frame.Position, frame.EchoedNonce == p.nonce)
 	if p.bootID != frame.Position.BootId {
 		if p.isLive(h.now) {
 			return // The sender is an earlier boot, or runs on a copy of the peer's disk.
 		}
-		p.bootID, p.token, p.isConnected = frame.Position.BootId, h.generateID(), false
+		p.bootID, p.nonce, p.isConnected = frame.Position.BootId, h.generateID(), false
 		p.keepalives.isReceiving, p.roundTrips.isEchoDue = false, false
 	}
 	if p.address != frame.FromAddress {
 		p.address = strings.Clone(frame.FromAddress) // The copy does not retain the frame's buffer.
 	}
 	p.addressExpiry = h.now + getSilenceTimeout(true)
-	if p.echoedToken != frame.Token || frame.EchoedToken != p.token {
-		p.echoedToken = frame.Token
+	if p.echoedNonce != frame.Nonce || frame.EchoedNonce != p.nonce {
+		p.echoedNonce = frame.Nonce
 		h.getFrame(p, true)
 	}
-	if frame.EchoedToken != p.token {
+	if frame.EchoedNonce != p.nonce {
 		return
 	}
 	if !p.isLive(h.now) {
@@ -317,8 +317,8 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 }
 
-// recordPosition adds a boot only if it hasToken. A copy of the peer's disk never receives the token.
-func (p *peer) recordPosition(position *rpb.Position, hasToken bool) {
+// recordPosition adds a boot only if it hasNonce. A copy of the peer's disk never receives the nonce.
+func (p *peer) recordPosition(position *rpb.Position, hasNonce bool) {
 	for index, known := range p.positions {
 		if known.BootId == position.BootId {
 			if position.Sequence > known.Sequence {
@@ -327,7 +327,7 @@ func (p *peer) recordPosition(position *rpb.Position, hasToken bool) {
 			return
 		}
 	}
-	if !hasToken {
+	if !hasNonce {
 		return
 	}
 	p.positions = append(p.positions, position)

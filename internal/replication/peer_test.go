@@ -40,7 +40,7 @@ func TestAddressInFramesOverridesOutdatedMap(t *testing.T) {
 			Position: &rpb.Position{BootId: 7}, FormatVersionLimit: 5,
 		})
 		if h.SetAddress(2, "old"); p.address != "new" {
-			t.Fatalf("the address is %q during the token exchange, expected that of the frame", p.address)
+			t.Fatalf("the address is %q during the nonce exchange, expected that of the frame", p.address)
 		}
 		h.now += time.Minute
 		if h.SetAddress(2, "old"); p.address != "old" {

@@ -215,7 +215,7 @@ func TestExportOutlastsAStoreOutageAndResumes(t *testing.T) {
 	requireSubstring(t, err, "--resume ")
 	token := regexp.MustCompile(`--resume (\S+)`).FindStringSubmatch(err.Error())[1]
 	_, err = f.RunCommand(f.ctx, "export", "--store", storeURL, "--resume", token[:len(token)-4])
-	requireSubstring(t, err, "--resume: expected the complete token")
+	requireSubstring(t, err, "--resume: expected the complete cursor")
 	_, err = f.RunCommand(f.ctx, "export", "--store", storeURL, "--resume", token, "--prefix=other")
 	requireSubstring(t, err, `the interrupted export had ""`)
 

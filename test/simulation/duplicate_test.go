@@ -64,7 +64,7 @@ func TestFramesOfCopyWithSameAddressDoNotDisturbOriginal(t *testing.T) {
 		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
 			if route.from == s.a.address && frame.Position.BootId != copyBootID {
 				duplicate := frame.CloneVT()
-				duplicate.Position.BootId, duplicate.Token, duplicate.EchoedToken = copyBootID, 1, 0
+				duplicate.Position.BootId, duplicate.Nonce, duplicate.EchoedNonce = copyBootID, 1, 0
 				s.a.endpoint.Send(transport.Replication, route.to, duplicate)
 			}
 			return true

@@ -17,20 +17,15 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
-	// stepInterval separates the repetitions of a step. It spans two polls of the agents.
-	stepInterval = 500 * time.Millisecond
-	// finalFlushTimeout bounds the flush of all partitions.
-	finalFlushTimeout = 2 * time.Minute
-	// AbandonmentDelay lets a node send its response, and its followers release their flushed entries.
-	AbandonmentDelay = time.Second
 	// A node that is still publishing manifests after PublicationWaitTimeout answers SUSPEND_WRITES with
 	// PublicationPendingCode.
-	PublicationWaitTimeout = lossProbeTimeout / 2
+	PublicationWaitTimeout = timeouts.LossProbe / 2
 	PublicationPendingCode = codes.Aborted
 )
 
@@ -86,7 +81,7 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 				"its addresses are %s", name, strings.Join(addresses, ", "))
 		}
 	}
-	for index, response := range b.probeAddresses(ctx, addresses, lossProbeTimeout) {
+	for index, response := range b.probeAddresses(ctx, addresses, timeouts.LossProbe) {
 		address := addresses[index]
 		isLost := slices.ContainsFunc(b.request.LostNodes, func(name string) bool {
 			return name == address || b.Cluster.GetMap().FindNode(name).GetAddress() == address
@@ -156,11 +151,11 @@ func (b *abandonment) checkBucket(ctx context.Context) error {
 // flushPartitions returns when writes are suspended and every partition that can flush has no backlog.
 func (b *abandonment) flushPartitions(ctx context.Context) error {
 	if !b.request.Force {
-		b.findBacklog(b.Cluster.QueryAllNodes(ctx, lossProbeTimeout))
+		b.findBacklog(b.Cluster.QueryAllNodes(ctx, timeouts.LossProbe))
 		return nil
 	}
 	runtime := b.Runtime
-	deadline := runtime.Elapsed() + finalFlushTimeout
+	deadline := runtime.Elapsed() + timeouts.FinalFlush
 	// Writes that were proposed before the suspension appear in the second round.
 	for emptyRoundCount := 0; emptyRoundCount < 2; {
 		reports, err := b.suspendWrites(ctx, deadline)
@@ -173,13 +168,13 @@ func (b *abandonment) flushPartitions(ctx context.Context) error {
 			emptyRoundCount++
 		case runtime.Elapsed() > deadline && observed.GetLeaderReport(group) != nil:
 			return fmt.Errorf("partition %016x did not flush within %s, and nothing was changed",
-				group.FirstHash, finalFlushTimeout)
+				group.FirstHash, timeouts.FinalFlush)
 		case runtime.Elapsed() > deadline:
 			return nil
 		default:
 			emptyRoundCount = 0
 		}
-		if err := sched.Sleep(ctx, runtime, stepInterval); err != nil {
+		if err := sched.Sleep(ctx, runtime, timeouts.AbandonmentStepInterval); err != nil {
 			return err
 		}
 	}
@@ -248,7 +243,7 @@ func (b *abandonment) runStep(
 	content := &controllerpb.ControlMessage_AbandonmentStep{AbandonmentStep: step}
 	err := sched.RunConcurrently(b.Runtime, 0, len(nodes), func(index int) (err error) {
 		request := &channel.Message{ToNodeId: nodes[index].Id, Content: content}
-		responses[index], err = b.Endpoint.Call(ctx, nodes[index].Address, request, lossProbeTimeout)
+		responses[index], err = b.Endpoint.Call(ctx, nodes[index].Address, request, timeouts.LossProbe)
 		if err != nil {
 			return fmt.Errorf("step %s on node %s: %w", step, nodes[index].Address, err)
 		}
@@ -268,20 +263,21 @@ func (b *abandonment) abandonLogs(ctx context.Context) error {
 	}
 	runtime, self := b.Runtime, &clustermap.Node{Id: b.ID, Address: b.Address}
 	remaining := slices.DeleteFunc(b.members, func(node *clustermap.Node) bool { return node.Id == self.Id })
-	for deadline := runtime.Elapsed() + defaultInitWait; len(remaining) > 0; {
+	for deadline := runtime.Elapsed() + timeouts.DefaultInitWait; len(remaining) > 0; {
 		if runtime.Elapsed() > deadline {
-			return fmt.Errorf("node %s did not leave the cluster within %s", remaining[0].Address, defaultInitWait)
+			return fmt.Errorf("node %s did not leave the cluster within %s",
+				remaining[0].Address, timeouts.DefaultInitWait)
 		}
 		// A node that is already restarting does not answer, so the probe decides.
 		_, _ = b.runStep(ctx, remaining, controllerpb.AbandonmentStep_ABANDON_LOG)
-		if err := sched.Sleep(ctx, runtime, AbandonmentDelay+stepInterval); err != nil {
+		if err := sched.Sleep(ctx, runtime, timeouts.AbandonmentDelay+timeouts.AbandonmentStepInterval); err != nil {
 			return err
 		}
 		var addresses []string
 		for _, node := range remaining {
 			addresses = append(addresses, node.Address)
 		}
-		for index, response := range slices.Backward(b.probeAddresses(ctx, addresses, lossProbeTimeout)) {
+		for index, response := range slices.Backward(b.probeAddresses(ctx, addresses, timeouts.LossProbe)) {
 			if response != nil && response.ClusterId == 0 {
 				remaining = slices.Delete(remaining, index, index+1)
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
@@ -14,9 +13,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// resumeTimeout bounds the wait for the forced groups to replay their logs and publish a manifest.
-const resumeTimeout = 2 * time.Minute
-
 // refreshReports probes the nodes that have answered so far, and those that have joined since.
 func (r *recovery) refreshReports(ctx context.Context) error {
 	nodes, reports := r.listAnsweringNodes(), map[uint64]*controllerpb.NodeReport{}
@@ -25,7 +21,7 @@ func (r *recovery) refreshReports(ctx context.Context) error {
 			nodes, r.probedNodeIDs[node.Id] = append(nodes, node), true
 		}
 	}
-	for index, report := range r.Endpoint.ProbeNodes(ctx, nodes, lossProbeTimeout) {
+	for index, report := range r.Endpoint.ProbeNodes(ctx, nodes, timeouts.LossProbe) {
 		if report == nil {
 			return fmt.Errorf("node %s has stopped answering", nodes[index].Address)
 		}
@@ -65,7 +61,7 @@ func (r *recovery) waitForElections(ctx context.Context) error {
 		if err := r.refreshReports(ctx); err != nil || !slices.ContainsFunc(r.collectGroups(), r.waitsForLostVoter) {
 			return err
 		}
-		if err := sched.Sleep(ctx, r.Runtime, stepInterval); err != nil {
+		if err := sched.Sleep(ctx, r.Runtime, timeouts.AbandonmentStepInterval); err != nil {
 			return err
 		}
 	}
@@ -75,7 +71,7 @@ func (r *recovery) waitForElections(ctx context.Context) error {
 // forceGroups repeats the inspection until the forced groups have resumed, because a split among their unapplied
 // entries creates another group with the lost members.
 func (r *recovery) forceGroups(ctx context.Context) error {
-	for deadline := r.Runtime.Elapsed() + resumeTimeout; ; {
+	for deadline := r.Runtime.Elapsed() + timeouts.RecoveryResumption; ; {
 		if err := runRecoverySteps(ctx, r.refreshReports, r.inspectGroups, r.sendForcedGroups); err != nil {
 			return err
 		}
@@ -88,9 +84,9 @@ func (r *recovery) forceGroups(ctx context.Context) error {
 		}
 		if r.Runtime.Elapsed() > deadline {
 			return fmt.Errorf("group %s did not resume within %s; qcommit status names the cause",
-				clustermap.FormatGroupID(pending.FirstHash), resumeTimeout)
+				clustermap.FormatGroupID(pending.FirstHash), timeouts.RecoveryResumption)
 		}
-		if err := sched.Sleep(ctx, r.Runtime, stepInterval); err != nil {
+		if err := sched.Sleep(ctx, r.Runtime, timeouts.AbandonmentStepInterval); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -29,11 +30,8 @@ import (
 const (
 	maxInitialNodeCount         = 1000
 	maxInitialPartitionsPerNode = 16
-	defaultInitWait             = 30 * time.Second
 	// publishConcurrency bounds the manifests published at a time.
 	publishConcurrency = 32
-	// joinPollInterval is the period at which init asks a node whether it has joined.
-	joinPollInterval = 50 * time.Millisecond
 )
 
 // InitializerOptions configure an Initializer.
@@ -87,7 +85,7 @@ func (n *Initializer) Initialize(ctx context.Context, request *pb.InitializeRequ
 	defer n.isInitializing.Store(false)
 	call := &initialization{
 		InitializerOptions: n.options, request: request, timeout: cmp.Or(time.Duration(request.WaitMs)*time.Millisecond,
-			defaultInitWait),
+			timeouts.DefaultInitWait),
 	}
 	response, err := call.run(ctx)
 	if _, isStatus := grpcstatus.FromError(err); !isStatus {
@@ -264,7 +262,7 @@ func (i *initialization) sendJoinRequests(ctx context.Context, clusterID uint64)
 		node := i.nodes[index]
 		for deadline := runtime.Elapsed() + i.timeout; runtime.Elapsed() < deadline; {
 			i.Endpoint.Send(node.Address, channel.NewJoinRequest(node.Id, clusterID))
-			if err := sched.Sleep(ctx, runtime, joinPollInterval); err != nil {
+			if err := sched.Sleep(ctx, runtime, timeouts.JoinPollInterval); err != nil {
 				return err
 			}
 			if response, err := i.Endpoint.CallNode(ctx, node.Address, channel.NewProbe(node.Id, ""),

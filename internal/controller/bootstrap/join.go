@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/controller/channel"
@@ -15,11 +14,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
-)
-
-const (
-	// joinInterval is the period at which a node without a cluster ID asks its seeds.
-	joinInterval = time.Second
 )
 
 // JoinerOptions configure a Joiner.
@@ -85,10 +79,10 @@ func (j *Joiner) WaitUntilJoined(ctx context.Context) error {
 				// A join request may come from an unrelated cluster that once had a node at this address.
 				j.options.Logger.Error("cannot join the cluster",
 					"cluster", clustermap.FormatID(target.clusterID), "error", err)
-				_ = sched.Sleep(ctx, j.options.Runtime, joinInterval) // The loop condition checks ctx.
+				_ = sched.Sleep(ctx, j.options.Runtime, timeouts.JoinInterval) // The loop condition checks ctx.
 			}
 		}
-		j.signal.Wait(ctx, joinInterval)
+		j.signal.Wait(ctx, timeouts.JoinInterval)
 	}
 	return nil
 }

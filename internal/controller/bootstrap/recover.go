@@ -17,9 +17,6 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// lossProbeTimeout is how long a node that is declared lost gets to answer.
-const lossProbeTimeout = 3 * time.Second
-
 // Cluster is what a Recoverer asks of the node's agent.
 type Cluster interface {
 	// GetClusterID returns 0 until the node has joined.
@@ -87,7 +84,7 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 		return nil, err
 	}
 	r := &recovery{Recoverer: c, request: request, loss: &controllerpb.LostNodes{}, response: &pb.RecoverResponse{}}
-	r.clusterMap, r.observed = c.Cluster.QueryAllNodes(ctx, lossProbeTimeout)
+	r.clusterMap, r.observed = c.Cluster.QueryAllNodes(ctx, timeouts.LossProbe)
 	r.probedNodeIDs = map[uint64]bool{}
 	for _, node := range r.clusterMap.Nodes {
 		r.probedNodeIDs[node.Id] = true

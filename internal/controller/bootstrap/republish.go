@@ -8,6 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -15,20 +16,20 @@ import (
 // republishManifests returns when the bucket has the published manifest of every leader that can store it again. The
 // logs have the only other copies of a lost one.
 func (b *abandonment) republishManifests(ctx context.Context) error {
-	for deadline := b.Runtime.Elapsed() + finalFlushTimeout; b.request.Force; {
+	for deadline := b.Runtime.Elapsed() + timeouts.FinalFlush; b.request.Force; {
 		leader, err := b.findLeaderWithLostManifest(ctx)
 		if err != nil || leader == nil {
 			return err
 		}
 		if b.Runtime.Elapsed() > deadline {
 			return fmt.Errorf("partition %016x did not publish its lost manifest within %s, and nothing was changed",
-				leader.FirstHash, finalFlushTimeout)
+				leader.FirstHash, timeouts.FinalFlush)
 		}
 		// The flush that this step requests compares the log with the bucket.
 		if _, err := b.suspendWrites(ctx, deadline); err != nil {
 			return err
 		}
-		if err := sched.Sleep(ctx, b.Runtime, stepInterval); err != nil {
+		if err := sched.Sleep(ctx, b.Runtime, timeouts.AbandonmentStepInterval); err != nil {
 			return err
 		}
 	}
@@ -37,7 +38,7 @@ func (b *abandonment) republishManifests(ctx context.Context) error {
 
 // findLeaderWithLostManifest returns nil if there is none.
 func (b *abandonment) findLeaderWithLostManifest(ctx context.Context) (*controllerpb.GroupReport, error) {
-	clusterMap, observed := b.Cluster.QueryAllNodes(ctx, lossProbeTimeout)
+	clusterMap, observed := b.Cluster.QueryAllNodes(ctx, timeouts.LossProbe)
 	manifests, lostRanges, err := bucket.LoadReadableManifests(ctx, b.Guard)
 	if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)

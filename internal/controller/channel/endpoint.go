@@ -177,7 +177,7 @@ func (e *Endpoint) acceptRequest(incoming *Message) bool {
 	case incoming.ToNodeId != 0 && incoming.ToNodeId != e.options.NodeID:
 		return false
 	case clusterID == 0 || incoming.ClusterId == 0:
-		return incoming.GetProbe() != nil || incoming.GetInvitation() != nil
+		return incoming.GetProbe() != nil || incoming.GetJoinRequest() != nil
 	case incoming.ClusterId != clusterID:
 		reason := fmt.Sprintf("node %s belongs to cluster %016x, but node %s belongs to cluster %016x",
 			incoming.FromAddress, incoming.ClusterId, e.options.Address, clusterID)

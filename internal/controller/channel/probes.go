@@ -33,7 +33,9 @@ func NewProbe(nodeID uint64, storeKey string) *Message {
 func NewJoinRequest(nodeID, clusterID uint64) *Message {
 	return &Message{
 		ToNodeId: nodeID,
-		Content:  &controllerpb.ControlMessage_Invitation{Invitation: &controllerpb.Invitation{ClusterId: clusterID}},
+		Content: &controllerpb.ControlMessage_JoinRequest{
+			JoinRequest: &controllerpb.JoinRequest{ClusterId: clusterID},
+		},
 	}
 }
 

@@ -16,9 +16,6 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
-// isolationInterval separates the requests of a node whose cluster answers only through the store.
-const isolationInterval = 30 * time.Second
-
 // ErrDuplicateNode is wrapped by the error of a node whose identity another process has.
 var ErrDuplicateNode = errors.New("--data-dir is a copy of the data directory of a running node")
 
@@ -46,7 +43,8 @@ func (m *Monitor) checkAddressIsVacant(ctx context.Context, address string) erro
 	if m.options.RefusesConnection(ctx, address) {
 		return nil
 	}
-	if _, err := m.endpoint.Call(ctx, address, channel.NewProbe(m.options.NodeID, ""), probeTimeout); err == nil {
+	probe := channel.NewProbe(m.options.NodeID, "")
+	if _, err := m.endpoint.Call(ctx, address, probe, timeouts.TakeoverProbe); err == nil {
 		return fmt.Errorf("%w: node %016x answers at %s; start a new node with an empty directory, and copy a "+
 			"cluster with init --restore on a copy of its bucket", ErrDuplicateNode, m.options.NodeID, address)
 	}
@@ -98,7 +96,7 @@ func (m *Monitor) askThroughStore(ctx context.Context) (mayBeRunning bool, err e
 		if answer != nil {
 			m.logger.Error("the cluster runs on this store but is unreachable, so this node waits; "+
 				"stop it if --data-dir is a copy", "addresses", answer.Addresses)
-			m.waitForContact(ctx, isolationInterval)
+			m.waitForContact(ctx, timeouts.IsolationInterval)
 			break
 		}
 		stored, requestError := readClusterRecord(ctx, store, takeoverRequestKey)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,8 +24,6 @@ const (
 	// fenceFormatVersion is the version of FenceState and ClusterRecord.
 	fenceFormatVersion = 1
 	fenceStateKey      = "fence"
-	// ownershipTimeout bounds a read of the owner outside the path of a store call.
-	ownershipTimeout = 5 * time.Second
 )
 
 // ErrFenced is wrapped by the error of a node whose cluster has been replaced by another.
@@ -154,9 +151,9 @@ func (g *Guard) Run(ctx context.Context) {
 		g.signal.Wait(ctx, sched.NoTimeout)
 	}
 	for retryDelay := timeouts.UnverifiedStart / 16; ctx.Err() == nil; retryDelay = min(2*retryDelay,
-		ownershipTimeout) {
+		timeouts.OwnershipRead) {
 		notice := g.notice.Load()
-		err := sched.RunWithTimeout(ctx, g.options.Runtime, ownershipTimeout, g.verifyOwnership)
+		err := sched.RunWithTimeout(ctx, g.options.Runtime, timeouts.OwnershipRead, g.verifyOwnership)
 		if ctx.Err() != nil {
 			return
 		}

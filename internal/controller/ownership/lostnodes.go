@@ -76,7 +76,7 @@ func (m *Monitor) waitForOtherRequest(ctx context.Context, timeout time.Duration
 		if other, err := readClusterRecord(ctx, m.guard, takeoverRequestKey); other == nil {
 			return err
 		}
-		if err := sched.Sleep(ctx, m.runtime, stopPollInterval); err != nil {
+		if err := sched.Sleep(ctx, m.runtime, timeouts.StopPollInterval); err != nil {
 			return err
 		}
 	}

@@ -13,9 +13,8 @@ import (
 
 const (
 	// The controller leader notifies up to maxNoticeCount addresses of replaced clusters in each
-	// timeouts.FenceNoticeInterval, until noticeLifetime after the restore.
+	// timeouts.FenceNoticeInterval, until timeouts.FenceNoticeLifetime after the restore.
 	maxNoticeCount = 16
-	noticeLifetime = 30 * 24 * time.Hour
 )
 
 func (m *Monitor) sendFenceNotice(address string, notice *controllerpb.FenceNotice) {
@@ -41,7 +40,7 @@ func (m *Monitor) NotifyIfReplaced(address string, clusterID uint64) {
 }
 
 func needsNotices(replaced *clusterRecord, now time.Time) bool {
-	return now.Sub(time.UnixMicro(replaced.ReplacementTime)) < noticeLifetime
+	return now.Sub(time.UnixMicro(replaced.ReplacementTime)) < timeouts.FenceNoticeLifetime
 }
 
 // NotifyReplacedClusters fences their nodes if they start while they cannot read the store.

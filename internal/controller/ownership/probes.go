@@ -5,17 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
-	// probeTimeout is how long a node of a previous cluster gets to answer one probe.
-	probeTimeout = 2 * time.Second
-	// refusalPollInterval separates the connection attempts of waitForRefusal.
-	refusalPollInterval = 50 * time.Millisecond
 	// maxNamedAddressCount bounds the length of an error.
 	maxNamedAddressCount = 5
 )
@@ -64,8 +60,8 @@ func (m *Monitor) probeCluster(ctx context.Context, cluster *clusterRecord, prob
 // waitForRefusal finds the intervals between the starts of a fenced node that its supervisor restarts.
 func (m *Monitor) waitForRefusal(ctx context.Context, address string) bool {
 	runtime := m.runtime
-	for deadline := runtime.Elapsed() + probeTimeout; !m.options.RefusesConnection(ctx, address); {
-		if runtime.Elapsed() > deadline || sched.Sleep(ctx, runtime, refusalPollInterval) != nil {
+	for deadline := runtime.Elapsed() + timeouts.TakeoverProbe; !m.options.RefusesConnection(ctx, address); {
+		if runtime.Elapsed() > deadline || sched.Sleep(ctx, runtime, timeouts.RefusalPollInterval) != nil {
 			return false
 		}
 	}
@@ -76,8 +72,8 @@ func (m *Monitor) probeNodeState(ctx context.Context, address string, clusterID 
 	if m.options.RefusesConnection(ctx, address) {
 		return nodeStopped
 	}
-	_, storeError := m.endpoint.Call(ctx, address, channel.NewProbe(0, probeKey), probeTimeout)
-	response, err := m.endpoint.Call(ctx, address, channel.NewProbe(0, ""), probeTimeout)
+	_, storeError := m.endpoint.Call(ctx, address, channel.NewProbe(0, probeKey), timeouts.TakeoverProbe)
+	response, err := m.endpoint.Call(ctx, address, channel.NewProbe(0, ""), timeouts.TakeoverProbe)
 	switch {
 	case err != nil && m.waitForRefusal(ctx, address):
 		return nodeStopped

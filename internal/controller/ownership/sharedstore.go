@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
@@ -15,12 +14,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-)
-
-const (
-	sharedStoreInterval = time.Second
-	// sharedStoreTimeout is how long a node's first publication waits for the comparison.
-	sharedStoreTimeout = 3 * time.Second
 )
 
 var errStoreIsCopy = errors.New("--store differs from that of the other nodes")
@@ -34,7 +27,7 @@ func (m *Monitor) VerifySharedStore(ctx context.Context) error {
 			m.guard.sharedStoreResult.Set(struct{}{}, err)
 			return err
 		}
-		if sched.Sleep(ctx, m.runtime, sharedStoreInterval) != nil {
+		if sched.Sleep(ctx, m.runtime, timeouts.SharedStoreInterval) != nil {
 			return nil
 		}
 	}
@@ -42,7 +35,7 @@ func (m *Monitor) VerifySharedStore(ctx context.Context) error {
 
 // waitForSharedStore times out once, because a peer without access to the store must not stop flushes.
 func (g *Guard) waitForSharedStore(ctx context.Context) error {
-	_, err := g.sharedStoreResult.Wait(ctx, sharedStoreTimeout)
+	_, err := g.sharedStoreResult.Wait(ctx, timeouts.SharedStoreCheck)
 	if errors.Is(err, sched.ErrTimeout) {
 		g.sharedStoreResult.Set(struct{}{}, nil)
 		return nil
@@ -53,7 +46,7 @@ func (g *Guard) waitForSharedStore(ctx context.Context) error {
 // HasComparedStores is waitForSharedStore for a caller that polls. Its timeout starts with the first call.
 func (g *Guard) HasComparedStores() bool {
 	now := g.options.Runtime.Elapsed()
-	g.comparisonDeadline.CompareAndSwap(0, int64(now+sharedStoreTimeout))
+	g.comparisonDeadline.CompareAndSwap(0, int64(now+timeouts.SharedStoreCheck))
 	return g.sharedStoreResult.IsSet() || int64(now) >= g.comparisonDeadline.Load()
 }
 
@@ -95,7 +88,7 @@ func (m *Monitor) compareStores(ctx context.Context, peers []*clustermap.Node) (
 	defer m.deleteTemporaryObjects(ctx, key)
 	var differingAddresses []string
 	for _, peer := range peers {
-		_, err := m.endpoint.Call(ctx, peer.Address, channel.NewProbe(peer.Id, key), probeTimeout)
+		_, err := m.endpoint.Call(ctx, peer.Address, channel.NewProbe(peer.Id, key), timeouts.TakeoverProbe)
 		if err == nil {
 			return true, nil
 		} else if isProbeKeyMissing(err) {

@@ -33,7 +33,7 @@ func (m *Monitor) RunStorePoller(ctx context.Context) error {
 		if !isDue || m.options.GetClusterID() == 0 {
 			continue
 		}
-		if err := sched.RunWithTimeout(ctx, runtime, ownershipTimeout, poller.pollStore); err != nil {
+		if err := sched.RunWithTimeout(ctx, runtime, timeouts.OwnershipRead, poller.pollStore); err != nil {
 			m.logger.Debug("cannot poll the owner of the store", "error", err)
 		}
 	}

@@ -20,9 +20,6 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// stopPollInterval is the period at which a takeover checks whether the fenced nodes have stopped.
-const stopPollInterval = 250 * time.Millisecond
-
 // TakeoverOptions describe the new cluster of a takeover.
 type TakeoverOptions struct {
 	Request *pb.InitializeRequest
@@ -291,7 +288,7 @@ func (t *takeover) waitUntilOldClustersStop(ctx context.Context) error {
 			for _, address := range cluster.Addresses {
 				t.monitor.sendFenceNotice(address, notice)
 			}
-			if err := sched.Sleep(ctx, t.runtime, stopPollInterval); err != nil {
+			if err := sched.Sleep(ctx, t.runtime, timeouts.StopPollInterval); err != nil {
 				return err
 			}
 			found := t.probeOldCluster(ctx, cluster)

@@ -2304,28 +2304,28 @@ func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
 }
 
-// Invitation asks a node without a cluster ID to join a cluster.
-type Invitation struct {
+// JoinRequest asks a node without a cluster ID to join a cluster.
+type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Invitation) Reset() {
-	*x = Invitation{}
+func (x *JoinRequest) Reset() {
+	*x = JoinRequest{}
 	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Invitation) String() string {
+func (x *JoinRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Invitation) ProtoMessage() {}
+func (*JoinRequest) ProtoMessage() {}
 
-func (x *Invitation) ProtoReflect() protoreflect.Message {
+func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2337,12 +2337,12 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
-func (*Invitation) Descriptor() ([]byte, []int) {
+// Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
+func (*JoinRequest) Descriptor() ([]byte, []int) {
 	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Invitation) GetClusterId() uint64 {
+func (x *JoinRequest) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -2733,7 +2733,7 @@ type ControlMessage struct {
 	//
 	//	*ControlMessage_Report
 	//	*ControlMessage_ReportReply
-	//	*ControlMessage_Invitation
+	//	*ControlMessage_JoinRequest
 	//	*ControlMessage_Error
 	//	*ControlMessage_FenceNotice
 	//	*ControlMessage_Probe
@@ -2878,10 +2878,10 @@ func (x *ControlMessage) GetReportReply() *ReportReply {
 	return nil
 }
 
-func (x *ControlMessage) GetInvitation() *Invitation {
+func (x *ControlMessage) GetJoinRequest() *JoinRequest {
 	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_Invitation); ok {
-			return x.Invitation
+		if x, ok := x.Content.(*ControlMessage_JoinRequest); ok {
+			return x.JoinRequest
 		}
 	}
 	return nil
@@ -3088,8 +3088,8 @@ type ControlMessage_ReportReply struct {
 	ReportReply *ReportReply `protobuf:"bytes,11,opt,name=report_reply,json=reportReply,proto3,oneof"`
 }
 
-type ControlMessage_Invitation struct {
-	Invitation *Invitation `protobuf:"bytes,12,opt,name=invitation,proto3,oneof"`
+type ControlMessage_JoinRequest struct {
+	JoinRequest *JoinRequest `protobuf:"bytes,12,opt,name=join_request,json=joinRequest,proto3,oneof"`
 }
 
 type ControlMessage_Error struct {
@@ -3189,7 +3189,7 @@ func (*ControlMessage_Report) isControlMessage_Content() {}
 
 func (*ControlMessage_ReportReply) isControlMessage_Content() {}
 
-func (*ControlMessage_Invitation) isControlMessage_Content() {}
+func (*ControlMessage_JoinRequest) isControlMessage_Content() {}
 
 func (*ControlMessage_Error) isControlMessage_Content() {}
 
@@ -3529,9 +3529,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"JoinPermit\x12C\n" +
 	"\fpredecessors\x18\x01 \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\x12\x1b\n" +
 	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"\x14\n" +
-	"\x12GetSettingsRequest\"+\n" +
-	"\n" +
-	"Invitation\x12\x1d\n" +
+	"\x12GetSettingsRequest\",\n" +
+	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xdf\x01\n" +
 	"\tLostNodes\x12\x19\n" +
@@ -3569,7 +3568,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x81\x10\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x85\x10\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3587,10 +3586,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x126\n" +
 	"\x06report\x18\n" +
 	" \x01(\v2\x1c.qcommit.internal.NodeReportH\x00R\x06report\x12B\n" +
-	"\freport_reply\x18\v \x01(\v2\x1d.qcommit.internal.ReportReplyH\x00R\vreportReply\x12>\n" +
-	"\n" +
-	"invitation\x18\f \x01(\v2\x1c.qcommit.internal.InvitationH\x00R\n" +
-	"invitation\x126\n" +
+	"\freport_reply\x18\v \x01(\v2\x1d.qcommit.internal.ReportReplyH\x00R\vreportReply\x12B\n" +
+	"\fjoin_request\x18\f \x01(\v2\x1d.qcommit.internal.JoinRequestH\x00R\vjoinRequest\x126\n" +
 	"\x05error\x18\r \x01(\v2\x1e.qcommit.internal.ControlErrorH\x00R\x05error\x12B\n" +
 	"\ffence_notice\x18< \x01(\v2\x1d.qcommit.internal.FenceNoticeH\x00R\vfenceNotice\x126\n" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12@\n" +
@@ -3674,7 +3671,7 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*ProbeRequest)(nil),                      // 21: qcommit.internal.ProbeRequest
 	(*JoinPermit)(nil),                        // 22: qcommit.internal.JoinPermit
 	(*GetSettingsRequest)(nil),                // 23: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                        // 24: qcommit.internal.Invitation
+	(*JoinRequest)(nil),                       // 24: qcommit.internal.JoinRequest
 	(*LostNodes)(nil),                         // 25: qcommit.internal.LostNodes
 	(*ForcedGroup)(nil),                       // 26: qcommit.internal.ForcedGroup
 	(*IndexPagesRequest)(nil),                 // 27: qcommit.internal.IndexPagesRequest
@@ -3738,7 +3735,7 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	22, // 35: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
 	17, // 36: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
 	20, // 37: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	24, // 38: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	24, // 38: qcommit.internal.ControlMessage.join_request:type_name -> qcommit.internal.JoinRequest
 	30, // 39: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
 	13, // 40: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
 	21, // 41: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
@@ -3774,7 +3771,7 @@ func file_qcommit_internal_controller_proto_init() {
 	file_qcommit_internal_controller_proto_msgTypes[28].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
-		(*ControlMessage_Invitation)(nil),
+		(*ControlMessage_JoinRequest)(nil),
 		(*ControlMessage_Error)(nil),
 		(*ControlMessage_FenceNotice)(nil),
 		(*ControlMessage_Probe)(nil),

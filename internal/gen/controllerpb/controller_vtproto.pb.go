@@ -692,11 +692,11 @@ func (m *GetSettingsRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Invitation) CloneVT() *Invitation {
+func (m *JoinRequest) CloneVT() *JoinRequest {
 	if m == nil {
-		return (*Invitation)(nil)
+		return (*JoinRequest)(nil)
 	}
-	r := new(Invitation)
+	r := new(JoinRequest)
 	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -705,7 +705,7 @@ func (m *Invitation) CloneVT() *Invitation {
 	return r
 }
 
-func (m *Invitation) CloneMessageVT() proto.Message {
+func (m *JoinRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -919,12 +919,12 @@ func (m *ControlMessage_ReportReply) CloneVT() isControlMessage_Content {
 	return r
 }
 
-func (m *ControlMessage_Invitation) CloneVT() isControlMessage_Content {
+func (m *ControlMessage_JoinRequest) CloneVT() isControlMessage_Content {
 	if m == nil {
-		return (*ControlMessage_Invitation)(nil)
+		return (*ControlMessage_JoinRequest)(nil)
 	}
-	r := new(ControlMessage_Invitation)
-	r.Invitation = m.Invitation.CloneVT()
+	r := new(ControlMessage_JoinRequest)
+	r.JoinRequest = m.JoinRequest.CloneVT()
 	return r
 }
 
@@ -3267,7 +3267,7 @@ func (m *GetSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Invitation) MarshalVT() (dAtA []byte, err error) {
+func (m *JoinRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3280,12 +3280,12 @@ func (m *Invitation) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Invitation) MarshalToVT(dAtA []byte) (int, error) {
+func (m *JoinRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Invitation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3827,15 +3827,15 @@ func (m *ControlMessage_ReportReply) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControlMessage_Invitation) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_JoinRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ControlMessage_Invitation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Invitation != nil {
-		size, err := m.Invitation.MarshalToSizedBufferVT(dAtA[:i])
+	if m.JoinRequest != nil {
+		size, err := m.JoinRequest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -5292,7 +5292,7 @@ func (m *GetSettingsRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *Invitation) SizeVT() (n int) {
+func (m *JoinRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -5522,14 +5522,14 @@ func (m *ControlMessage_ReportReply) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControlMessage_Invitation) SizeVT() (n int) {
+func (m *ControlMessage_JoinRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Invitation != nil {
-		l = m.Invitation.SizeVT()
+	if m.JoinRequest != nil {
+		l = m.JoinRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -10881,7 +10881,7 @@ func (m *GetSettingsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Invitation) UnmarshalVT(dAtA []byte) error {
+func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10904,10 +10904,10 @@ func (m *Invitation) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Invitation: wiretype end group for non-group")
+			return fmt.Errorf("proto: JoinRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Invitation: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: JoinRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12155,7 +12155,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Invitation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12182,16 +12182,16 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_Invitation); ok {
-				if err := oneof.Invitation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Content.(*ControlMessage_JoinRequest); ok {
+				if err := oneof.JoinRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Invitation{}
+				v := &JoinRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Content = &ControlMessage_Invitation{Invitation: v}
+				m.Content = &ControlMessage_JoinRequest{JoinRequest: v}
 			}
 			iNdEx = postIndex
 		case 13:
@@ -18287,7 +18287,7 @@ func (m *GetSettingsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Invitation) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *JoinRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -18310,10 +18310,10 @@ func (m *Invitation) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Invitation: wiretype end group for non-group")
+			return fmt.Errorf("proto: JoinRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Invitation: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: JoinRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -19567,7 +19567,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Invitation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -19594,16 +19594,16 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_Invitation); ok {
-				if err := oneof.Invitation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Content.(*ControlMessage_JoinRequest); ok {
+				if err := oneof.JoinRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Invitation{}
+				v := &JoinRequest{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Content = &ControlMessage_Invitation{Invitation: v}
+				m.Content = &ControlMessage_JoinRequest{JoinRequest: v}
 			}
 			iNdEx = postIndex
 		case 13:

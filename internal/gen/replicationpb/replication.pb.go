@@ -1274,10 +1274,10 @@ type Frame struct {
 	ToNodeId        uint64                 `protobuf:"fixed64,4,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	FromAddress     string                 `protobuf:"bytes,5,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	Position        *Position              `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
-	// The recipient accepts content only if echoed_token is the token that it last sent. It changes
-	// the token whenever the sender's boot changes, which excludes frames from earlier boots.
-	Token       uint64 `protobuf:"fixed64,7,opt,name=token,proto3" json:"token,omitempty"`
-	EchoedToken uint64 `protobuf:"fixed64,8,opt,name=echoed_token,json=echoedToken,proto3" json:"echoed_token,omitempty"`
+	// The recipient accepts content only if echoed_nonce is the nonce that it last sent. It changes
+	// the nonce whenever the sender's boot changes, which excludes frames from earlier boots.
+	Nonce       uint64 `protobuf:"fixed64,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	EchoedNonce uint64 `protobuf:"fixed64,8,opt,name=echoed_nonce,json=echoedNonce,proto3" json:"echoed_nonce,omitempty"`
 	// The fraction of the sender's buffer that is in use.
 	BufferFill float32 `protobuf:"fixed32,9,opt,name=buffer_fill,json=bufferFill,proto3" json:"buffer_fill,omitempty"`
 	// The sender's disk is stalled or the sender is shutting down.
@@ -1380,16 +1380,16 @@ func (x *Frame) GetPosition() *Position {
 	return nil
 }
 
-func (x *Frame) GetToken() uint64 {
+func (x *Frame) GetNonce() uint64 {
 	if x != nil {
-		return x.Token
+		return x.Nonce
 	}
 	return 0
 }
 
-func (x *Frame) GetEchoedToken() uint64 {
+func (x *Frame) GetEchoedNonce() uint64 {
 	if x != nil {
-		return x.EchoedToken
+		return x.EchoedNonce
 	}
 	return 0
 }
@@ -1634,8 +1634,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\x12!\n" +
 	"\ffrom_address\x18\x05 \x01(\tR\vfromAddress\x126\n" +
 	"\bposition\x18\x06 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12\x14\n" +
-	"\x05token\x18\a \x01(\x06R\x05token\x12!\n" +
-	"\fechoed_token\x18\b \x01(\x06R\vechoedToken\x12\x1f\n" +
+	"\x05nonce\x18\a \x01(\x06R\x05nonce\x12!\n" +
+	"\fechoed_nonce\x18\b \x01(\x06R\vechoedNonce\x12\x1f\n" +
 	"\vbuffer_fill\x18\t \x01(\x02R\n" +
 	"bufferFill\x12-\n" +
 	"\x12refuses_leadership\x18\n" +

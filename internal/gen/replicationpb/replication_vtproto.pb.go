@@ -402,8 +402,8 @@ func (m *Frame) CloneVT() *Frame {
 	r.ToNodeId = m.ToNodeId
 	r.FromAddress = m.FromAddress
 	r.Position = m.Position.CloneVT()
-	r.Token = m.Token
-	r.EchoedToken = m.EchoedToken
+	r.Nonce = m.Nonce
+	r.EchoedNonce = m.EchoedNonce
 	r.BufferFill = m.BufferFill
 	r.RefusesLeadership = m.RefusesLeadership
 	r.IsDegraded = m.IsDegraded
@@ -1659,15 +1659,15 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4d
 	}
-	if m.EchoedToken != 0 {
+	if m.EchoedNonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EchoedToken))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EchoedNonce))
 		i--
 		dAtA[i] = 0x41
 	}
-	if m.Token != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x39
 	}
@@ -2151,10 +2151,10 @@ func (m *Frame) SizeVT() (n int) {
 		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Token != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
-	if m.EchoedToken != 0 {
+	if m.EchoedNonce != 0 {
 		n += 9
 	}
 	if m.BufferFill != 0 {
@@ -4690,23 +4690,23 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Token = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EchoedToken", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedNonce", wireType)
 			}
-			m.EchoedToken = 0
+			m.EchoedNonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.EchoedToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.EchoedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 5 {
@@ -7531,23 +7531,23 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Token = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EchoedToken", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedNonce", wireType)
 			}
-			m.EchoedToken = 0
+			m.EchoedNonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.EchoedToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.EchoedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 5 {

@@ -18,7 +18,7 @@ type ExportCursor struct {
 	Ranges []remainingRange `json:"ranges"`
 	// HasSkipped is true if the export has skipped damaged sessions so far.
 	HasSkipped bool `json:"has_skipped,omitempty"`
-	// Source is set and checked by the caller of Export. It is the zero value in a token of release 0.3.0.
+	// Source is set and checked by the caller of Export. It is the zero value in a cursor of release 0.3.0.
 	Source ExportSource `json:"source,omitzero"`
 }
 
@@ -58,22 +58,22 @@ func (e *InterruptedError) Error() string { return e.Cause.Error() }
 
 func (e *InterruptedError) Unwrap() error { return e.Cause }
 
-// String returns a token that needs no quoting in a shell.
+// String returns a text that needs no quoting in a shell.
 func (c *ExportCursor) String() string {
 	data, _ := json.Marshal(c) // Every field can be encoded.
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
 // ParseExportCursor is the inverse of ExportCursor.String.
-func ParseExportCursor(token string) (*ExportCursor, error) {
+func ParseExportCursor(text string) (*ExportCursor, error) {
 	cursor := &ExportCursor{}
-	data, err := base64.RawURLEncoding.DecodeString(token)
+	data, err := base64.RawURLEncoding.DecodeString(text)
 	if err == nil {
 		err = json.Unmarshal(data, cursor)
 	}
 	isEmpty := func(remaining remainingRange) bool { return remaining.First > remaining.Last }
 	if err != nil || len(cursor.Ranges) == 0 || slices.ContainsFunc(cursor.Ranges, isEmpty) {
-		return nil, errors.New("expected the complete token that an interrupted export has printed")
+		return nil, errors.New("expected the complete cursor that an interrupted export has printed")
 	}
 	return cursor, nil
 }

@@ -35,7 +35,7 @@ func exportShard(c *treetest.Cluster, shard bucket.Shard) (ids []string) {
 		c.Check(err)
 		withoutShard := bucket.ExportOptions{Cursor: options.Cursor}
 		if bucket.Export(context.Background(), c.Runtime, c.Store, withoutShard, nil) == nil {
-			c.Fatalf("the token of shard %v has resumed an export of all sessions", shard)
+			c.Fatalf("the cursor of shard %v has resumed an export of all sessions", shard)
 		}
 	}
 }
