@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/backend/backendtest"
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -267,10 +268,6 @@ func (c *testCluster) expectError(err error, text string) {
 	}
 }
 
-type futureSink struct{ *sched.Future[*pb.Response] }
-
-func (s *futureSink) Deliver(batch *pb.ResponseBatch) { s.Set(batch.Responses[0], nil) }
-
 // callLeaders repeats call for each session, on the leader that the routes name, until it succeeds.
 func (c *testCluster) callLeaders(call func(leader backend.Backend, sessionID string) error) {
 	c.Helper()
@@ -299,9 +296,8 @@ func (c *testCluster) commitToSessions() {
 		write, _ := backend.PrepareCommit(&pb.CommitRequest{
 			SessionId: sessionID, CommitId: commitID, Messages: [][]byte{[]byte(sessionID)},
 		})
-		sink := &futureSink{sched.NewFuture[*pb.Response](c.main)}
-		leader.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
-		response, err := sink.Wait(c.ctx, 5*time.Second)
+		result := backendtest.SubmitWrite(c.main, leader, write)
+		response, err := result.Wait(c.ctx, 5*time.Second)
 		if response.GetError() != nil {
 			return response.GetError()
 		}

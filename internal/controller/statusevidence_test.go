@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/backend/backendtest"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/network/transport"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -73,9 +73,8 @@ func (c *testCluster) deleteAnySession() {
 				continue
 			}
 			write, _ := backend.PrepareDelete(&pb.DeleteRequest{SessionId: fmt.Sprint("session-", index)})
-			sink := &futureSink{sched.NewFuture[*pb.Response](c.main)}
-			m.node.Backend().Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
-			if response, err := sink.Wait(c.ctx, time.Second); err == nil && response.GetError() == nil {
+			result := backendtest.SubmitWrite(c.main, m.node.Backend(), write)
+			if response, err := result.Wait(c.ctx, time.Second); err == nil && response.GetError() == nil {
 				return
 			}
 		}

@@ -104,13 +104,8 @@ type Manager struct {
 	nextManifestTimesAt   time.Duration
 
 	// partitions is sorted by first hash.
-	partitions []*partition
-	// outgoingSinks lists the keys of outgoingBatches in insertion order.
-	outgoingBatches map[backend.Sink]*pb.ResponseBatch
-	outgoingSinks   []backend.Sink
-	// lastSink and lastBatch cache the map lookup, for consecutive responses to one sink.
-	lastSink       backend.Sink
-	lastBatch      *pb.ResponseBatch
+	partitions     []*partition
+	results        backend.ResultBatch
 	entryBuffer    []byte
 	pacer          roundPacer
 	congestion     congestion
@@ -150,8 +145,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		cacheFillLock:   sched.NewSemaphore(options.Runtime, 1),
 		pageLoadSlots:   sched.NewSemaphore(options.Runtime, maxPageLoadCount),
 		bucketLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
-		leaderships:     backend.NewLeaderships(),
-		outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
+		leaderships:     backend.NewLeaderships(options.Runtime),
 		budget: buffer.NewBudget(buffer.Options{
 			Limit: options.BufferLimit, ResidentLimit: options.ResidentLimit, Settings: options.Settings,
 		}, options.Log.GetWritableBytes()), hasUnusedFiles: true,
@@ -214,22 +208,8 @@ func (m *Manager) newNotLeaderError(hash uint64) *pb.Error {
 	return err
 }
 
-func (m *Manager) getOutgoingBatch(sink backend.Sink) *pb.ResponseBatch {
-	if sink == m.lastSink {
-		return m.lastBatch
-	}
-	batch := m.outgoingBatches[sink]
-	if batch == nil {
-		batch = &pb.ResponseBatch{}
-		m.outgoingBatches[sink], m.outgoingSinks = batch, append(m.outgoingSinks, sink)
-	}
-	m.lastSink, m.lastBatch = sink, batch
-	return batch
-}
-
 func (m *Manager) respond(sink backend.Sink, response *pb.Response) {
-	batch := m.getOutgoingBatch(sink)
-	batch.Responses = append(batch.Responses, response)
+	m.results.Add(sink, response, nil)
 }
 
 // StartIteration is called by the event loop before it processes the groups.
@@ -259,15 +239,9 @@ func (m *Manager) StartIteration() {
 	}
 }
 
-// FinishIteration delivers the responses of one iteration of the event loop, one batch per sink.
+// FinishIteration publishes the results of one iteration of the event loop.
 func (m *Manager) FinishIteration() {
-	for _, sink := range m.outgoingSinks {
-		sink.Deliver(m.outgoingBatches[sink])
-		delete(m.outgoingBatches, sink)
-	}
-	m.lastSink, m.lastBatch = nil, nil
-	clear(m.outgoingSinks)
-	m.outgoingSinks = m.outgoingSinks[:0]
+	m.results.Publish()
 	if cap(m.entryBuffer) > 4*targetEntrySize {
 		m.entryBuffer = nil
 	}

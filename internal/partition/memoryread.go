@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"errors"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/session"
@@ -12,19 +13,21 @@ import (
 // maxMemoryReadCount bounds the messages and the records that a memory-only read visits.
 const maxMemoryReadCount = 256
 
-// readFromMemory implements backend.WithMemoryOnly. It releases the view unless it returns an error.
-func (v sessionView) readFromMemory(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+var errWouldBlock = errors.New("the read is large, or needs data that is not in memory")
+
+// readFromMemory implements backend.Snapshot.TryReadPage. It releases the view unless it returns nil.
+func (v sessionView) readFromMemory(ctx context.Context, request *pb.ReadRequest) *pb.ReadResponse {
 	if low, _ := getRequestedRange(request, v.head); !v.isNearEnd(low) {
-		return nil, backend.ErrWouldBlock
+		return nil
 	}
 	v.tree = v.tree.GetMemoryView()
 	v.isMemoryOnly = true
 	response, err := v.readPage(ctx, request)
 	if err != nil {
-		return nil, backend.ErrWouldBlock
+		return nil
 	}
 	v.tree.Release()
-	return response, nil
+	return response
 }
 
 // isNearEnd reports whether few messages and few records follow messageIndex.
@@ -50,14 +53,14 @@ func (v *sessionView) isNearEnd(messageIndex uint64) bool {
 func (v *sessionView) readPayloadFromMemory(r *session.IndexedRecord) ([]byte, error) {
 	data := v.log.GetDataInMemory(r.EntryIndex)
 	if data == nil || r.Flags&session.IsFragmented != 0 {
-		return nil, backend.ErrWouldBlock
+		return nil, errWouldBlock
 	}
 	return data[r.PayloadOffset:][:r.PayloadSize:r.PayloadSize], nil
 }
 
 func (v *sessionView) reserveMemory(ctx context.Context, size int) error {
 	if v.isMemoryOnly && size > tree.MaxMemoryReadSize {
-		return backend.ErrWouldBlock
+		return errWouldBlock
 	}
 	return backend.ReserveReadMemory(ctx, size)
 }

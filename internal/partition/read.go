@@ -48,21 +48,17 @@ type sessionView struct {
 	isMemoryOnly bool
 }
 
-// Read implements backend.Backend.
-func (m *Manager) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
-	return m.readFromView(ctx, request, sessionView{})
-}
+func (v *sessionView) needsRelease() bool { return v.tree != nil || v.watch != nil }
 
 // readFromView uses view for its first attempt, unless that is the zero value, and releases it.
 func (m *Manager) readFromView(
-	ctx context.Context, request *pb.ReadRequest, view sessionView,
+	ctx context.Context, request *pb.ReadRequest, view sessionView, deadline time.Duration,
 ) (*pb.ReadResponse, error) {
 	runtime := m.options.Runtime
-	deadline := runtime.Elapsed() + time.Duration(request.WaitMs)*time.Millisecond
 	// damagedManifest is that of the previous attempt, if it could not read an object.
 	var damagedManifest *format.Manifest
-	for attemptCount := 1; ctx.Err() == nil || view.tree != nil; view = (sessionView{}) {
-		if view.tree == nil {
+	for attemptCount := 1; ctx.Err() == nil || view.needsRelease(); view = (sessionView{}) {
+		if !view.needsRelease() {
 			mayWait := request.AfterVersion != nil && runtime.Elapsed() < deadline
 			var err error
 			view, err = querySession(ctx, m,

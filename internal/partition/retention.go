@@ -10,7 +10,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
-	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
@@ -80,9 +79,7 @@ func (t *maintenance) deleteIdleSessions(
 		if err := m.options.ConfirmSettings(ctx, settings); err != nil {
 			return "", false, err
 		}
-		m.Submit(backend.Submission{
-			Writes: step.deletes, Sink: &expirationSink{partition: t.partition, retention: settings.Retention},
-		})
+		t.partition.deleteExpiredSessions(step.deletes, settings.Retention)
 	}
 	return step.lastID, step.hasMore && err == nil, err
 }
@@ -157,24 +154,26 @@ func scanRetentionStep(flushed *tree.Tree, cutoff int64, afterID string) (step r
 	return step, err
 }
 
-// expirationSink logs and counts the deletes that succeed. The next scan repeats the others. It logs no
-// session ID, because erasure cannot reach a log.
-type expirationSink struct {
-	partition *partition
-	retention time.Duration
-}
-
-// Deliver implements backend.Sink.
-func (s *expirationSink) Deliver(batch *pb.ResponseBatch) {
-	sessionCount := 0
-	for _, response := range batch.Responses {
-		if response.GetDelete().GetDeleted() {
-			sessionCount++
+// deleteExpiredSessions submits deletes, and logs and counts those that succeed. The next scan repeats the others. It
+// logs no session ID, because erasure cannot reach a log. It does not block.
+func (p *partition) deleteExpiredSessions(deletes []backend.Write, retention time.Duration) {
+	m := p.manager
+	queue := backend.NewResultQueue(m.options.Runtime)
+	m.Submit(backend.Submission{Writes: deletes, Sink: backend.Sink{Queue: queue}})
+	m.startTask(func() {
+		sessionCount := 0
+		for resultCount := 0; resultCount < len(deletes) && m.ctx.Err() == nil; {
+			for _, result := range queue.Take(m.ctx, sched.NoTimeout) {
+				resultCount++
+				if result.Response.GetDelete().GetDeleted() {
+					sessionCount++
+				}
+			}
 		}
-	}
-	if sessionCount > 0 {
-		s.partition.manager.metrics.expirations.Add(float64(sessionCount))
-		s.partition.logger.Info("deleted expired sessions",
-			"session_count", sessionCount, "retention", clustersettings.FormatDuration(s.retention))
-	}
+		if sessionCount > 0 {
+			m.metrics.expirations.Add(float64(sessionCount))
+			p.logger.Info("deleted expired sessions",
+				"session_count", sessionCount, "retention", clustersettings.FormatDuration(retention))
+		}
+	})
 }

@@ -43,16 +43,9 @@ func (a *announcer) addWatcher(ctx context.Context, watcher *routeWatcher) {
 }
 
 func (a *announcer) run(ctx context.Context) {
-	ticker := time.NewTicker(routeCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		case <-a.leaderships.GetChanges():
-		}
+	for ctx.Err() == nil {
 		a.answerAllWatchers()
+		a.leaderships.WaitForGain(ctx, routeCheckInterval)
 	}
 }
 

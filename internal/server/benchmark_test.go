@@ -20,7 +20,7 @@ func (discardingBackend) SubmitWrites(writes []backend.Write, sink backend.Sink)
 	for index, write := range writes {
 		batch.Responses[index] = &pb.Response{Id: write.RequestID, Commit: &pb.CommitResponse{Version: 1}}
 	}
-	sink.Deliver(batch)
+	deliverResponses(sink, batch)
 }
 
 // generateMessages returns JSON strings of random words.

@@ -68,9 +68,11 @@ func (d *deferredReads) finishPass(staysOpen bool) {
 func (q *streamQuery) readFromMemory() *pb.Response {
 	request := q.request.(*pb.ReadRequest)
 	q.memory.limit = int(request.SizeLimit)
-	ctx := backend.WithMemoryOnly(backend.WithReadReservation(q.stream.queryContext, &q.memory))
-	page, err := q.read(ctx, request)
-	if err != nil {
+	if q.snapshot == nil {
+		return nil
+	}
+	page := q.snapshot.TryReadPage(backend.WithReadReservation(q.stream.queryContext, &q.memory))
+	if page == nil {
 		return nil
 	}
 	q.read = q.stream.server.options.Backend.Read

@@ -21,19 +21,26 @@ func (*pacedBackend) GetRoundInterval() time.Duration { return maxReadDeferral }
 func (b *pacedBackend) Submit(submissions ...backend.Submission) {
 	for _, submission := range submissions {
 		if submission.Read != nil {
-			go submission.ContinueRead(b.finishRead)
+			go deliverSnapshot(submission.Sink, pacedSnapshot{b, &pb.ReadResponse{Version: submission.Read.Limit}})
 		} else {
 			b.SubmitWrites(submission.Writes, submission.Sink)
 		}
 	}
 }
 
-func (b *pacedBackend) finishRead(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
-	if backend.IsMemoryOnly(ctx) && b.memoryOnlyCount.Add(1)%2 == 0 {
-		return nil, backend.ErrWouldBlock
-	}
-	return &pb.ReadResponse{Version: request.Limit}, nil
+type pacedSnapshot struct {
+	backend *pacedBackend
+	page    *pb.ReadResponse
 }
+
+func (s pacedSnapshot) TryReadPage(context.Context) *pb.ReadResponse {
+	if s.backend.memoryOnlyCount.Add(1)%2 == 0 {
+		return nil
+	}
+	return s.page
+}
+
+func (s pacedSnapshot) ReadPage(context.Context) (*pb.ReadResponse, error) { return s.page, nil }
 
 func TestDeferredReadIsAnsweredWithoutFurtherInput(t *testing.T) {
 	paced := &pacedBackend{memoryBackend: newMemoryBackend()}

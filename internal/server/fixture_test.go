@@ -84,7 +84,7 @@ func (b *memoryBackend) SubmitWrites(writes []backend.Write, sink backend.Sink) 
 			response.Id = write.RequestID
 			batch.Responses = append(batch.Responses, response)
 		}
-		sink.Deliver(batch)
+		deliverResponses(sink, batch)
 	}
 	b.update(func() {
 		if !b.isPaused {
@@ -370,23 +370,41 @@ func (b *memoryBackend) Submit(submissions ...backend.Submission) {
 
 func (*memoryBackend) GetRoundInterval() time.Duration { return 100 * time.Microsecond }
 
-func runSubmissions(
-	submissions []backend.Submission, write func([]backend.Write, backend.Sink), read backend.ReadFunction,
-) {
+func deliverResponses(sink backend.Sink, batch *pb.ResponseBatch) {
+	var results backend.ResultBatch
+	for _, response := range batch.Responses {
+		results.Add(sink, response, nil)
+	}
+	results.Publish()
+}
+
+func deliverSnapshot(sink backend.Sink, snapshot backend.Snapshot) {
+	var results backend.ResultBatch
+	results.Add(sink, nil, snapshot)
+	results.Publish()
+}
+
+// blockingSnapshot has no page in memory.
+type blockingSnapshot struct {
+	request *pb.ReadRequest
+	read    readFunction
+}
+
+func (blockingSnapshot) TryReadPage(context.Context) *pb.ReadResponse { return nil }
+
+func (s blockingSnapshot) ReadPage(ctx context.Context) (*pb.ReadResponse, error) {
+	return s.read(ctx, s.request)
+}
+
+func runSubmissions(submissions []backend.Submission, write func([]backend.Write, backend.Sink), read readFunction) {
 	for _, submission := range submissions {
-		if submission.OnStart != nil {
-			submission.OnStart()
-			continue
-		}
-		if submission.Read != nil {
-			submission.ContinueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
-				if backend.IsMemoryOnly(ctx) {
-					return nil, backend.ErrWouldBlock
-				}
-				return read(ctx, request)
-			})
-		} else {
+		switch {
+		case submission.Read != nil:
+			deliverSnapshot(submission.Sink, blockingSnapshot{submission.Read, read})
+		case len(submission.Writes) > 0:
 			write(submission.Writes, submission.Sink)
+		default:
+			deliverSnapshot(submission.Sink, nil)
 		}
 	}
 }

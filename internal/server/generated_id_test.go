@@ -24,7 +24,7 @@ func (b skewedBackend) Submit(submissions ...backend.Submission) {
 			b.SubmitWrites(writes, sink)
 			return
 		}
-		sink.Deliver(&pb.ResponseBatch{Responses: []*pb.Response{{Id: writes[0].RequestID, Error: b.timeError}}})
+		deliverResponses(sink, &pb.ResponseBatch{Responses: []*pb.Response{{Id: writes[0].RequestID, Error: b.timeError}}})
 	}, b.Read)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -159,7 +160,7 @@ func (s *Server) executeQuery(ctx context.Context, request message, memory *rese
 
 // deductWaitTime wraps read so that it subtracts its duration from the request's wait_ms. A long
 // poll that is forwarded or repeated then waits only for the remainder.
-func deductWaitTime(read backend.ReadFunction) backend.ReadFunction {
+func deductWaitTime(read readFunction) readFunction {
 	return func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 		if request.WaitMs == 0 {
 			return read(ctx, request)
@@ -173,7 +174,7 @@ func deductWaitTime(read backend.ReadFunction) backend.ReadFunction {
 
 // reserveBeforeTransfer wraps a remote read so that the leader sends a large page only once memory is
 // reserved for it here. Otherwise an overloaded node would spend its time on pages that it drops.
-func reserveBeforeTransfer(read backend.ReadFunction, memory *reservation) backend.ReadFunction {
+func reserveBeforeTransfer(read readFunction, memory *reservation) readFunction {
 	return func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 		for {
 			request.SizeLimit = uint32(max(memory.size, mediumSizeLimit))
@@ -335,28 +336,14 @@ func (s *Server) executeWrite(
 		commitID, response.Error.Message, err)
 }
 
-// responseSink receives the response to one write.
-type responseSink struct {
-	responses chan *pb.Response
-}
-
-// Deliver implements backend.Sink.
-func (s *responseSink) Deliver(batch *pb.ResponseBatch) {
-	for _, response := range batch.Responses {
-		s.responses <- response
-	}
-}
-
 // submitWrite waits for the response even if the client has left, so that the write stays within the
 // bounds on calls and memory while the backend holds it.
 func (s *Server) submitWrite(write backend.Write, timeout time.Duration) *pb.Response {
-	sink := &responseSink{responses: make(chan *pb.Response, 1)}
-	s.options.Backend.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
-	select {
-	case response := <-sink.responses:
-		return response
-	case <-time.After(timeout):
-		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"the write was not acknowledged within %s", timeout.Round(time.Millisecond))}
+	queue := backend.NewResultQueue(sched.NewSystemRuntime())
+	s.options.Backend.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: backend.Sink{Queue: queue}})
+	if results := queue.Take(context.Background(), max(0, timeout)); len(results) > 0 {
+		return results[0].Response
 	}
+	return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"the write was not acknowledged within %s", timeout.Round(time.Millisecond))}
 }

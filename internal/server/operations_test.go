@@ -49,7 +49,7 @@ type deposedBackend struct {
 
 func (b deposedBackend) SubmitWrites(writes []backend.Write, sink backend.Sink) {
 	b.update(func() { b.applyLocked(writes[0]) })
-	sink.Deliver(&pb.ResponseBatch{
+	deliverResponses(sink, &pb.ResponseBatch{
 		Responses: []*pb.Response{{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN}}},
 	})
 }

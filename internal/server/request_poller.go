@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/network/poller"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 const (
@@ -54,6 +55,7 @@ type requestPoller struct {
 	stop           context.CancelFunc
 	backend        backend.Backend
 	maxSenderCount int
+	results        *backend.ResultQueue
 	// isBusy is set if the last pass had more than maxInlineSubmissionCount submissions.
 	isBusy atomic.Bool
 	reads  deferredReads
@@ -78,6 +80,8 @@ func startRequestPoller(b backend.Backend, coreCount int) (_ *requestPoller, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p.stop = cancel
+	p.results = backend.NewResultQueue(sched.NewSystemRuntime())
+	go p.deliverResults(ctx)
 	go func() {
 		p.poller.Run(ctx)
 		p.reads.finishPass(false)

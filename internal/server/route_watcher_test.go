@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -39,7 +40,7 @@ func receiveAnnouncements(t *testing.T, stream framedStream) []*pb.Route {
 }
 
 func TestWatchIsAnsweredOnceWhenNodeLeads(t *testing.T) {
-	routes, leaderships := newTestRoutes(3), backend.NewLeaderships()
+	routes, leaderships := newTestRoutes(3), backend.NewLeaderships(sched.NewSystemRuntime())
 	f := startFixture(t, Options{GetRoutes: func() *pb.Routes { return routes }, Leaderships: leaderships})
 	stream, route := f.openFramedStream(""), routes.Routes[1]
 	if announced := watchRoutes(t, stream, routes); announced != nil {
@@ -78,7 +79,7 @@ func TestWatchIsAnsweredAfterSplitOrNewReplica(t *testing.T) {
 }
 
 func TestGatewayAnnouncesSectorWhenItLeadsSelectedPartition(t *testing.T) {
-	routes, leaderships := newTestRoutes(64), backend.NewLeaderships()
+	routes, leaderships := newTestRoutes(64), backend.NewLeaderships(sched.NewSystemRuntime())
 	f := startFixture(t, Options{
 		ClientRouting: RoutingGateway, GetRoutes: func() *pb.Routes { return routes }, Leaderships: leaderships,
 	})
@@ -99,7 +100,7 @@ func TestGatewayAnnouncesSectorWhenItLeadsSelectedPartition(t *testing.T) {
 }
 
 func TestWatchesAreBounded(t *testing.T) {
-	leaderships := backend.NewLeaderships()
+	leaderships := backend.NewLeaderships(sched.NewSystemRuntime())
 	f := startFixture(t, Options{Leaderships: leaderships})
 	stream, watched := f.openFramedStream(""), new(pb.Routes)
 	for hash := range uint64(10 * maxWatchCount) {

@@ -29,6 +29,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/network/portshare"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/security"
 	"github.com/qcommit/qcommit/internal/server/httpapi"
@@ -122,7 +123,7 @@ func New(options Options) (*Server, error) {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, timeouts.ServerRequest)
-	options.Leaderships = cmp.Or(options.Leaderships, backend.NewLeaderships())
+	options.Leaderships = cmp.Or(options.Leaderships, backend.NewLeaderships(sched.NewSystemRuntime()))
 	gateway := newGateway(options)
 	gatewaySeed := rand.Uint32() | 1
 	forwarder, err := client.New(client.Options{

@@ -22,7 +22,8 @@ type streamQuery struct {
 	ctx            context.Context
 	removeLongCall func()
 	// read is the function for the next attempt of a read.
-	read             backend.ReadFunction
+	read             readFunction
+	snapshot         backend.Snapshot
 	memory           reservation
 	confirmationTime time.Duration
 }
@@ -51,7 +52,7 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		q.ctx, q.removeLongCall = s.longCalls.addCall(q.ctx, q.id)
 	}
 	if q.operation == operationRead {
-		submit(backend.Submission{Read: request.(*pb.ReadRequest), ContinueRead: q.continueRead})
+		submit(backend.Submission{Read: request.(*pb.ReadRequest), Sink: s.server.requestPoller.newSink(q)})
 	} else {
 		q.read = s.server.options.Backend.Read
 		go q.run()
@@ -70,8 +71,9 @@ func (s *stream) getRequestCaller(request *pb.Request) *caller {
 	return &origin
 }
 
-func (q *streamQuery) continueRead(read backend.ReadFunction) {
-	q.read = read
+func (q *streamQuery) continueRead(result backend.Result) {
+	q.snapshot = result.Snapshot
+	q.read = func(ctx context.Context, _ *pb.ReadRequest) (*pb.ReadResponse, error) { return result.ReadPage(ctx) }
 	q.confirmationTime = time.Since(q.batch.startTime) - q.waitTime
 	// From here on the read may wait for the object store, whose outage must not delay other requests.
 	q.execution.release()

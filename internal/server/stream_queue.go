@@ -157,7 +157,7 @@ func (s *Server) finishRound(r *resources) {
 	isPaced := r.hasAdmitted && r.execution.isShared()
 	started := make(chan struct{})
 	if isPaced {
-		s.requestPoller.addSubmission(backend.Submission{OnStart: func() { close(started) }})
+		s.requestPoller.addSubmission(backend.Submission{Sink: s.requestPoller.newSink(started)})
 	}
 	s.requestPoller.submitCollected()
 	for st, run := range r.round {

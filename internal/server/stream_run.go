@@ -129,7 +129,7 @@ func (r *requestRun) submitWrites() {
 	}
 	slices.SortFunc(r.sink.writes, func(a, b pendingRequest) int { return cmp.Compare(a.id, b.id) })
 	r.sink.unansweredCount = len(r.writes)
-	r.submit(backend.Submission{Writes: r.writes, Sink: r.sink})
+	r.submit(backend.Submission{Writes: r.writes, Sink: r.stream.server.requestPoller.newSink(r.sink)})
 	r.writes, r.sink = nil, nil
 }
 

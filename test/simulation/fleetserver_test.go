@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/backend/backendtest"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -52,7 +53,7 @@ type receivedPacket struct {
 	handle      func()
 }
 
-// fleetAttempt is one transmission of a call, and its backend.Sink.
+// fleetAttempt is one transmission of a call.
 type fleetAttempt struct {
 	call     *fleetCall
 	target   *machine
@@ -93,9 +94,8 @@ func (s *fleetServer) runExecutor() {
 		var submissions []backend.Submission
 		for _, attempt := range takeBatch(&s.admitted, maxExecutedCount, s.hasAdmitted) {
 			s.machine.cpu.chargeWork(s.process, requestCost)
-			submissions = append(submissions, backend.Submission{
-				Writes: []backend.Write{attempt.call.write}, Sink: attempt,
-			})
+			submissions = append(submissions,
+				backendtest.NewSubmission(s.process, attempt.handleResponse, attempt.call.write))
 		}
 		if len(submissions) > 0 {
 			s.machine.node.Backend().Submit(submissions...)
@@ -146,14 +146,13 @@ func (s *fleetServer) dispatchWaiters() {
 	}
 }
 
-// Deliver implements backend.Sink.
-func (a *fleetAttempt) Deliver(batch *pb.ResponseBatch) {
-	if err := batch.Responses[0].Error; err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER {
+func (a *fleetAttempt) handleResponse(response *pb.Response) {
+	if err := response.Error; err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER {
 		a.server.queue.ExpireGroup(a.grant, err)
 	}
 	a.server.queue.Release(a.grant)
 	a.server.machine.commitDurations.addCommit(a.server.fleet.scheduler.Elapsed() - a.sendTime)
-	a.server.sendResponse(a, batch.Responses[0].Error)
+	a.server.sendResponse(a, response.Error)
 	a.server.dispatchWaiters()
 }
 

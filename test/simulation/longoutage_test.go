@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/backend/backendtest"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -49,13 +50,10 @@ func getOutageMessage(sessionIndex, messageIndex int) []byte {
 	return message
 }
 
-// Deliver implements backend.Sink.
-func (l *outageLoad) Deliver(batch *pb.ResponseBatch) {
-	for _, response := range batch.Responses {
-		l.acknowledgedCount++
-		if response.Error != nil {
-			l.fail("commit %d has failed: %w", l.acknowledgedCount, response.Error)
-		}
+func (l *outageLoad) handleResponse(response *pb.Response) {
+	l.acknowledgedCount++
+	if response.Error != nil {
+		l.fail("commit %d has failed: %w", l.acknowledgedCount, response.Error)
 	}
 }
 
@@ -69,7 +67,7 @@ func (l *outageLoad) runSecond() {
 			Messages: [][]byte{getOutageMessage(index, l.messageCounts[index])},
 		})
 		findLeaderOfHash(groups, uint64(write.SessionHash)).node.Backend().Submit(
-			backend.Submission{Writes: []backend.Write{write}, Sink: l})
+			backendtest.NewSubmission(l.main, l.handleResponse, write))
 		l.messageCounts[index]++
 		l.sentCount++
 	}

@@ -9,29 +9,30 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// readFromBackend reads like a unary call for half of the clients, and like a busy stream for the others.
+// readFromBackend reads like the request pipeline, which tries the memory first for only some of the reads.
 func (c *client) readFromBackend(
 	ctx context.Context, b backend.Backend, request *pb.ReadRequest,
 ) (*pb.ReadResponse, error) {
 	if request.WaitMs != 0 || (c.id%2 == 0) != c.swapsReadPath {
 		return b.Read(ctx, request)
 	}
-	confirmation := sched.NewFuture[backend.ReadFunction](c.main)
-	b.Submit(backend.Submission{
-		Read: request, ContinueRead: func(finish backend.ReadFunction) { confirmation.Set(finish, nil) },
-	})
-	// finish releases the read's snapshot, so it is needed also after ctx has ended.
-	finish, err := confirmation.Wait(context.WithoutCancel(ctx), time.Minute)
-	if err != nil {
-		return nil, err
+	queue := backend.NewResultQueue(c.main)
+	b.Submit(backend.Submission{Read: request, Sink: backend.Sink{Queue: queue}})
+	// Reading the page releases the snapshot, so the result is needed also after ctx has ended.
+	results := queue.Take(context.WithoutCancel(ctx), time.Minute)
+	if len(results) == 0 {
+		return nil, sched.ErrTimeout
+	}
+	if results[0].Snapshot == nil {
+		return nil, results[0].Response.Error
 	}
 	startTime := c.scheduler.Elapsed()
-	response, err := finish(backend.WithMemoryOnly(ctx), request)
+	response := results[0].Snapshot.TryReadPage(ctx)
 	if elapsed := c.scheduler.Elapsed() - startTime; elapsed > 0 {
 		c.fail("a memory-only read of %q blocked for %v", request.SessionId, elapsed)
 	}
-	if err != nil {
-		return finish(ctx, request)
+	if response == nil {
+		return results[0].ReadPage(ctx)
 	}
 	c.countEvent("memory-only read")
 	return response, nil

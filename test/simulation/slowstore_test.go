@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/backend/backendtest"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -35,14 +36,11 @@ type steadyLoad struct {
 	highestFills      [replicaCount]float64
 }
 
-// Deliver implements backend.Sink.
-func (l *steadyLoad) Deliver(batch *pb.ResponseBatch) {
-	for _, response := range batch.Responses {
-		if response.Error == nil {
-			l.acknowledgedCount++
-		} else if response.Error.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL {
-			l.bufferFullCount++
-		}
+func (l *steadyLoad) handleResponse(response *pb.Response) {
+	if response.Error == nil {
+		l.acknowledgedCount++
+	} else if response.Error.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL {
+		l.bufferFullCount++
 	}
 }
 
@@ -62,7 +60,7 @@ func (l *steadyLoad) submitCommit(groups []*groupView) {
 	sessionID := fmt.Sprint("load/", l.random.IntN(1000))
 	write, _ := backend.PrepareCommit(&pb.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}})
 	if leader := findLeaderOfHash(groups, uint64(write.SessionHash)); leader != nil {
-		leader.node.Backend().Submit(backend.Submission{Writes: []backend.Write{write}, Sink: l})
+		leader.node.Backend().Submit(backendtest.NewSubmission(l.main, l.handleResponse, write))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/backend/backendtest"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -67,9 +68,6 @@ type attempt struct {
 	operation history.Operation
 }
 
-// sink is the backend.Sink of one client on one process.
-type sink struct{ client *client }
-
 // submitWrites sends requests to target in one batch, which arrives after delay.
 func (c *client) submitWrites(target *machine, delay time.Duration, requests ...writeRequest) (attempts []*attempt) {
 	var writes []backend.Write
@@ -97,9 +95,7 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 		c.delayedWriteCount--
 		if target.node != nil {
 			target.process.Go(func() {
-				target.node.Backend().Submit(backend.Submission{
-					Writes: writes, Sink: &sink{c},
-				})
+				target.node.Backend().Submit(backendtest.NewSubmission(target.process, c.handleResponse, writes...))
 			})
 			return
 		}
@@ -110,17 +106,13 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 	return attempts
 }
 
-// Deliver implements backend.Sink.
-func (s *sink) Deliver(batch *pb.ResponseBatch) {
-	c := s.client
-	for _, response := range batch.Responses {
-		answered := c.attempts[response.Id]
-		if answered.hasLeaderResponse {
-			c.fail("request %d received a second response: %v", response.Id, response)
-		}
-		answered.hasLeaderResponse = true
-		c.receiveResponse(answered, response)
+func (c *client) handleResponse(response *pb.Response) {
+	answered := c.attempts[response.Id]
+	if answered.hasLeaderResponse {
+		c.fail("request %d received a second response: %v", response.Id, response)
 	}
+	answered.hasLeaderResponse = true
+	c.receiveResponse(answered, response)
 }
 
 // receiveResponse checks response at the instant at which it leaves the node, and then delivers it.

@@ -1,4 +1,4 @@
-// Package backend is the boundary between the network servers and a node's partitions.
+// Package backend is the boundary between the request pipeline and a node's partitions.
 package backend
 
 import (
@@ -18,36 +18,33 @@ type Backend interface {
 	Submit(submissions ...Submission)
 	// GetRoundInterval returns the time for which a busy caller should collect submissions.
 	GetRoundInterval() time.Duration
+	// Read submits request, waits for its Snapshot and reads the page from that.
 	Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error)
 	Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error)
 	ListPartition(ctx context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error)
 	FlushPartition(ctx context.Context, request *pb.FlushPartitionRequest) (*pb.FlushPartitionResponse, error)
 }
 
-// Submission has writes, a read, or only OnStart.
+// Submission has writes, a read, or neither.
 type Submission struct {
-	// OnStart, if set, runs when the event loop takes the submission, and must not block.
-	OnStart func()
-
-	// Sink receives exactly one Response for each of Writes.
+	// Each of Writes gets one Result with a Response.
 	Writes []Write
-	Sink   Sink
-
-	// Read is not a long poll. It shares the replication round of the writes in the same call of Submit.
+	// Read gets one Result with a Snapshot, or with a Response that has an error. It shares the replication round of
+	// the writes in the same call of Submit.
 	Read *pb.ReadRequest
-	// ContinueRead runs once on the event loop, and must not block. Another task then calls finish once
-	// with Read, in place of Backend.Read. See also WithMemoryOnly.
-	ContinueRead func(finish ReadFunction)
+	// Sink receives the results. Without Writes and Read it receives an empty one, at the end of the iteration in
+	// which the event loop takes the submission.
+	Sink Sink
 }
 
-// ReadFunction has the signature of Backend.Read.
-type ReadFunction = func(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
-
-// Sink receives results on the node's event loop, so its methods must not block. An implementation
-// is a pointer type.
-type Sink interface {
-	// Deliver takes ownership of batch.
-	Deliver(batch *pb.ResponseBatch)
+// Snapshot is the state of one session, with every write that was acknowledged before the read was submitted. Its
+// receiver must obtain a page or an error from it, even if the read was canceled, because that releases it.
+type Snapshot interface {
+	// TryReadPage neither blocks nor takes long. It returns nil if the read is large, has to wait, needs data that is
+	// not in memory, or fails.
+	TryReadPage(ctx context.Context) *pb.ReadResponse
+	// ReadPage may wait for the disk, for the object store or, in a long poll, for a change of the session.
+	ReadPage(ctx context.Context) (*pb.ReadResponse, error)
 }
 
 // Write is a validated commit or delete. PrepareCommit and PrepareDelete do the work that needs no

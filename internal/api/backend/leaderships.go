@@ -1,18 +1,24 @@
 package backend
 
-import "sync"
+import (
+	"context"
+	"sync"
+	"time"
 
-// Leaderships holds the hash ranges that a node leads. The event loop writes it, and the server reads it.
+	"github.com/qcommit/qcommit/internal/platform/sched"
+)
+
+// Leaderships holds the hash ranges that a node leads. The event loop writes it, and the request pipeline reads it.
 type Leaderships struct {
-	changes chan struct{}
+	hasGained sched.Signal
 
 	mutex      sync.Mutex // guards lastHashes, whose key is a partition's first hash
 	lastHashes map[uint64]uint64
 }
 
 // NewLeaderships returns an empty set.
-func NewLeaderships() *Leaderships {
-	return &Leaderships{changes: make(chan struct{}, 1), lastHashes: map[uint64]uint64{}}
+func NewLeaderships(runtime sched.Runtime) *Leaderships {
+	return &Leaderships{hasGained: runtime.NewSignal(), lastHashes: map[uint64]uint64{}}
 }
 
 // SetLeading records whether the node leads the partition from firstHash to lastHash, inclusive. It does not block.
@@ -24,10 +30,7 @@ func (l *Leaderships) SetLeading(firstHash, lastHash uint64, isLeading bool) {
 		return
 	}
 	l.lastHashes[firstHash] = lastHash
-	select {
-	case l.changes <- struct{}{}:
-	default:
-	}
+	l.hasGained.Notify()
 }
 
 // IsLeading reports whether the node leads the partition that contains hash.
@@ -42,5 +45,7 @@ func (l *Leaderships) IsLeading(hash uint64) bool {
 	return false
 }
 
-// GetChanges returns a channel, for one receiver, that has a value after the node has gained a leadership.
-func (l *Leaderships) GetChanges() <-chan struct{} { return l.changes }
+// WaitForGain returns after the node has gained a leadership, after timeout, or when ctx ends. One task may call it.
+func (l *Leaderships) WaitForGain(ctx context.Context, timeout time.Duration) {
+	l.hasGained.Wait(ctx, timeout)
+}
