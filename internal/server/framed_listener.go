@@ -82,6 +82,10 @@ func (s *Server) answerHello(
 	if clusterID := s.options.GetRoutes().GetClusterId(); hello.ClusterId != 0 && hello.ClusterId != clusterID {
 		helloResponse.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the node belongs to cluster %016x, expected %016x", clusterID, hello.ClusterId)
+	} else if address := s.options.Address; address != "" && address != hello.Address &&
+		s.options.GetRoutes().HasAddress(hello.Address) {
+		helloResponse.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the connection for %s has reached another node; check the name resolution", hello.Address)
 	} else {
 		principal, helloResponse.Error = s.options.Security.Authenticate(credential)
 	}

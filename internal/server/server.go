@@ -53,6 +53,8 @@ type Options struct {
 	Backend backend.Backend
 	// GetRoutes returns the node's partition map, which is nil or empty before initialization.
 	GetRoutes func() *pb.Routes
+	// Address is the address of this node in the partition map. If it is empty, Hello.address is not checked.
+	Address string
 	// Leaderships has the partitions that Backend leads.
 	Leaderships *backend.Leaderships
 	Admin       pb.AdminServer

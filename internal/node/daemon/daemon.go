@@ -173,7 +173,7 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 		Logger:          options.Logger,
 		CreateSpoolFile: func() (*os.File, error) { return createSpoolFile(directory, options.DataDirectory) },
 	}
-	serverOptions.ClientRouting = options.ClientRouting
+	serverOptions.ClientRouting, serverOptions.Address = options.ClientRouting, config.Address
 	reporter := &processReporter{options: options, storeHealth: storeHealth}
 	config.DescribeProcess = reporter.describeProcess
 	serverOptions.FaultHandler, err = options.Faults.installFaults(&config, network)
