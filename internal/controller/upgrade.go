@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -66,6 +67,7 @@ func (u *Upgrader) FinalizeUpgrade(
 }
 
 // serveFinalization only starts the preparation, which Draft.AdvanceFormatVersion completes even without the caller.
+// It answers once the version is active on every node that reports.
 func (l *leader) serveFinalization(draft *clustermap.Draft, request *pb.FinalizeUpgradeRequest) *message {
 	target := l.formats.GetSupportedVersion()
 	prepared, active := l.clusterMap.GetFormatVersions()
@@ -79,7 +81,11 @@ func (l *leader) serveFinalization(draft *clustermap.Draft, request *pb.Finalize
 		}
 		return channel.NewErrorResponse(codes.FailedPrecondition, "nothing was changed, because %v", err)
 	}
-	if active < target && !request.GetDryRun() {
+	isLagging := func(node *clustermap.Node) bool {
+		report := l.observations.GetNodeReport(node.Id)
+		return report != nil && !clustermap.IsExcluded(node) && report.ActiveFormatVersion < uint32(target)
+	}
+	if !request.GetDryRun() && (active < target || slices.ContainsFunc(draft.Nodes, isLagging)) {
 		draft.PrepareFormatVersion(target)
 		return nil
 	}

@@ -197,7 +197,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 			return n.agent.ConfirmSettings(ctx, values)
 		},
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
-		FragmentSize: c.FragmentSize, PinLimit: c.MemoryCacheSize / 7 * 4,
+		FragmentSize: c.FragmentSize, Formats: n.formats, PinLimit: c.MemoryCacheSize / 7 * 4,
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, ReadCachedCommits: n.diskCache.ReadForPeer, MeasureCPU: c.MeasureCPU,

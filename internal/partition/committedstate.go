@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/session"
@@ -67,6 +68,10 @@ func (c *committedState) MeasureWriteAge(firstSendTime time.Time) (age, window t
 		window = min(window, time.Duration(expiryWindow)*time.Microsecond)
 	}
 	return options.Runtime.Now().Sub(firstSendTime), window
+}
+
+func (c *committedState) AreExtensionsEnabled() bool {
+	return c.partition.manager.options.Formats.IsActive(clusterformat.SessionExtensions)
 }
 
 func (c *committedState) AdmitWrite(write session.Request, head format.Head) *pb.Error {

@@ -17,6 +17,8 @@ func getEditVersion(edit *formatpb.Edit) byte {
 // getReaderVersion returns the version of an entry that adds runs.
 func getReaderVersion(runs ...*formatpb.Run) byte {
 	switch format.GetRunsVersion(runs...) {
+	case format.ExtensionsVersion:
+		return logentry.ExtensionsVersion
 	case format.MetadataVersion:
 		return logentry.MetadataVersion
 	case format.EncryptedVersion:

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node/buffer"
@@ -73,6 +74,7 @@ type Options struct {
 	MaxProposalCount int
 	// FragmentSize is the size of the entries into which a larger payload is divided.
 	FragmentSize int
+	Formats      *clusterformat.Gate
 }
 
 // Manager holds a node's partitions and implements backend.Backend.

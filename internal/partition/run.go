@@ -75,7 +75,7 @@ func (m *Manager) writeRun(
 		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.CommitIDTimes.Max,
 		CommitIDTimeGaps: table.CommitIDTimes.Gaps, OldestCommitTime: table.OldestCommitTime,
 		HasOpaqueCommitIDs: table.HasOpaqueCommitIDs, OldestRemovalTime: table.OldestRemovalTime,
-		Requests: table.CollectRequests(), HasMetadata: table.HasMetadata(),
+		Requests: table.CollectRequests(), HasMetadata: table.HasMetadata(), HasExtensions: table.HasExtensions(),
 		PreviousVersion: source.findPreviousVersion(),
 	}
 	settings := m.options.Settings.Get()

@@ -33,6 +33,8 @@ type CommittedState interface {
 	GetDedupLoss() *formatpb.DedupLoss
 	// MeasureWriteAge returns the time since firstSendTime, and the age up to which a retry is recognized.
 	MeasureWriteAge(firstSendTime time.Time) (age, window time.Duration)
+	// AreExtensionsEnabled reports whether clusterformat.SessionExtensions is active.
+	AreExtensionsEnabled() bool
 	// AdmitWrite charges write to the buffer, or returns why it does not fit.
 	AdmitWrite(write Request, head format.Head) *pb.Error
 }
@@ -108,6 +110,9 @@ func (e *Evaluator) EvaluateWrite(
 		return newStateErrorResult(write, err)
 	}
 	e.setMetadata(write, head, r)
+	if err := e.setExtensions(write, head, r); err != nil {
+		return EvaluationResult{Refusal: err}
+	}
 	if write.IsFragmented {
 		r.Flags |= IsFragmented
 	} else if err := e.state.AdmitWrite(write, head); err != nil {

@@ -31,6 +31,8 @@ func (s *fakeState) GetHead(string, Key) (format.Head, error) {
 	return format.Head{Version: 7}, s.headError
 }
 
+func (s *fakeState) AreExtensionsEnabled() bool { return true }
+
 func (s *fakeState) GetMemtables() []*Memtable { return nil }
 
 func (s *fakeState) IsUncertainVersion(uint64) bool { return false }

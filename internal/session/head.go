@@ -4,18 +4,18 @@ package session
 
 import "github.com/qcommit/qcommit/internal/storage/format"
 
-// Head is a format.Head without the metadata, so that the garbage collector need not scan a memtable's records.
+// Head is a format.Head without its strings, so that the garbage collector need not scan a memtable's records.
 type Head struct {
 	Version, RewriteVersion, FirstIndex, NextIndex uint64
 	UpdateTime                                     int64
 	IsDeleted                                      bool
 }
 
-// WithMetadata returns the complete head.
-func (h *Head) WithMetadata(metadata string) format.Head {
+// WithStrings returns the complete head.
+func (h *Head) WithStrings(metadata string, extensions format.Extensions) format.Head {
 	return format.Head{
 		Version: h.Version, RewriteVersion: h.RewriteVersion, FirstIndex: h.FirstIndex, NextIndex: h.NextIndex,
-		UpdateTime: h.UpdateTime, IsDeleted: h.IsDeleted, Metadata: metadata,
+		UpdateTime: h.UpdateTime, IsDeleted: h.IsDeleted, Metadata: metadata, Extensions: extensions,
 	}
 }
 

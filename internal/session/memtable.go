@@ -16,7 +16,7 @@ const (
 	sessionOverhead = 256
 )
 
-const noRecord, noSession, noMetadata = -1, -1, -1
+const noRecord, noSession, noString = -1, -1, -1
 
 // IndexedRecord is a result and the location of its payload in the log. It holds no pointer.
 type IndexedRecord struct {
@@ -25,22 +25,23 @@ type IndexedRecord struct {
 	PayloadOffset, PayloadSize uint32
 	// previous is the session's previous record in this memtable, or noRecord.
 	previous int32
-	// metadataIndex locates the session's metadata in memtable.metadata, or is noMetadata.
-	metadataIndex int32
+	// metadataIndex and extensionsIndex locate those of the session in the memtable's lists, or are noString.
+	metadataIndex, extensionsIndex int32
 	// maxCommitIDTime is the highest of this and the session's earlier records in this memtable.
 	maxCommitIDTime int64
 }
 
 func newIndexedRecord(entryIndex uint64, r *Record) IndexedRecord {
 	return IndexedRecord{
-		Result: r.Result, EntryIndex: entryIndex, previous: noRecord, metadataIndex: noMetadata,
+		Result: r.Result, EntryIndex: entryIndex, previous: noRecord,
+		metadataIndex: noString, extensionsIndex: noString,
 		PayloadOffset: uint32(r.PayloadOffset), PayloadSize: uint32(len(r.Payload)),
 	}
 }
 
 // Memtable indexes the committed writes of the log entries after StartIndex, up to the next seal.
 //
-// sessionIDs, metadata and records only grow, and their elements never change, so another task may keep
+// sessionIDs, metadata, extensions and records only grow, and their elements never change, so another task may keep
 // reading a copy of those lists. In a sealed memtable only dedupIndex changes.
 type Memtable struct {
 	StartIndex uint64
@@ -57,6 +58,7 @@ type Memtable struct {
 	sessions   sessionTable
 	sessionIDs stringList
 	metadata   stringList
+	extensions stringList
 	// lastRecords holds each session's newest record, by session index.
 	lastRecords []int32
 	records     chunkedList[IndexedRecord]
@@ -140,7 +142,11 @@ func (m *Memtable) AddRecord(entryIndex uint64, r *Record, key Key) (size int64)
 			m.hasRemoval[slot.sessionIndex] = true
 		}
 		indexed.metadataIndex = m.addMetadata(r, indexed.previous)
-		size += int64(len(r.Metadata))
+		if r.Extensions != "" {
+			indexed.extensionsIndex = int32(m.extensions.getCount())
+			m.extensions.addString([]byte(r.Extensions))
+		}
+		size += int64(len(r.Metadata) + len(r.Extensions))
 	} else {
 		slot.payloadBytes |= unchainedFlag
 		if r.HasOpaqueCommitID() {
@@ -159,7 +165,7 @@ func (m *Memtable) addMetadata(r *Record, previous int32) int32 {
 		m.metadata.addString([]byte(r.Metadata))
 		return int32(m.metadata.getCount() - 1)
 	case m.metadata.getCount() == 0, previous == noRecord, r.Flags&(HasMetadata|IsDelete) != 0:
-		return noMetadata
+		return noString
 	default:
 		return m.records.getElement(previous).metadataIndex
 	}
@@ -168,10 +174,14 @@ func (m *Memtable) addMetadata(r *Record, previous int32) int32 {
 // getHead returns the head after the record with recordIndex.
 func (m *Memtable) getHead(recordIndex int32) format.Head {
 	r := m.records.getElement(recordIndex)
-	if r.metadataIndex == noMetadata {
-		return r.Head.WithMetadata("")
+	head := r.Head.WithStrings("", "")
+	if r.metadataIndex != noString {
+		head.Metadata = m.metadata.getString(int(r.metadataIndex))
 	}
-	return r.Head.WithMetadata(m.metadata.getString(int(r.metadataIndex)))
+	if r.extensionsIndex != noString {
+		head.Extensions = format.Extensions(m.extensions.getString(int(r.extensionsIndex)))
+	}
+	return head
 }
 
 // FindChain returns the records of a session.

@@ -42,7 +42,7 @@ func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 			if err := computeResult(&write, head, version, 0, &r.Result); err != nil {
 				t.Fatal(err)
 			}
-			head = r.Head.WithMetadata("")
+			head = r.Head.WithStrings("", "")
 			tables[len(tables)-1].AddRecord(version, &r, newKeyOfBytes(r.SessionID))
 			if rapid.IntRange(0, 5).Draw(t, "seal") == 0 {
 				tables = append(tables, NewMemtable(version, nil))

@@ -14,7 +14,8 @@ import (
 // CopyHeads returns a memtable whose IterateSessions and GetSessionHead another task may call while m grows.
 func (m *Memtable) CopyHeads() *Memtable {
 	return &Memtable{
-		sessionIDs: m.sessionIDs, metadata: m.metadata, records: m.records, lastRecords: slices.Clone(m.lastRecords),
+		sessionIDs: m.sessionIDs, metadata: m.metadata, extensions: m.extensions,
+		records: m.records, lastRecords: slices.Clone(m.lastRecords),
 	}
 }
 
@@ -42,6 +43,9 @@ func (m *Memtable) HasRemoval(sessionIndex int) bool { return m.hasRemoval[sessi
 
 // HasMetadata reports whether any record has metadata.
 func (m *Memtable) HasMetadata() bool { return m.metadata.getCount() > 0 }
+
+// HasExtensions reports whether any record has extensions.
+func (m *Memtable) HasExtensions() bool { return m.extensions.getCount() > 0 }
 
 func (m *Memtable) GetRecordCount() int { return int(m.records.count) }
 

@@ -22,7 +22,7 @@ func (o *overlay) addWrite(write Request, r *Record) {
 		o.dedupRecords[write.DedupKey] = r.GetDedupRecord()
 	}
 	if r.Head.Version != 0 {
-		o.heads[write.Key] = r.Head.WithMetadata(r.Metadata)
+		o.heads[write.Key] = r.Head.WithStrings(r.Metadata, r.Extensions)
 		o.lastVersion = r.Head.Version
 	}
 }

@@ -11,7 +11,10 @@ import (
 // stored lists of earlier releases have the IDs, and RecordReader skips them.
 const voterIDsSize = 3 * 8
 
-var errTruncatedRecord = errors.New("log entry is truncated")
+var (
+	errTruncatedRecord   = errors.New("log entry is truncated")
+	errInvalidExtensions = errors.New("log entry has a record with invalid extensions")
+)
 
 // AppendListHeader starts a list of records, which hold their times as differences from baseTime.
 func AppendListHeader(buffer []byte, baseTime int64) []byte {
@@ -27,8 +30,9 @@ const (
 	HasRemoval
 	HasCommitID
 	HasCommitIDTime
-	// hasClient marks a record of an earlier release with a client ID and a request ID, which RecordReader skips.
-	hasClient
+	// hasExtraField exists only in the encoding. In a list that allows extensions, it marks those. In any other, it
+	// marks the client ID and request ID of an earlier release, which RecordReader skips.
+	hasExtraField
 	// IsFragmented marks a record whose payload is a FragmentList.
 	IsFragmented
 	// HasMetadata marks a record with the session's metadata. Any other commit keeps that of the session's previous
@@ -63,6 +67,8 @@ type Record struct {
 	CommitIDTime int64
 	// Metadata is encoded only with HasMetadata.
 	Metadata string
+	// Extensions has all those of the session, also the unchanged ones.
+	Extensions format.Extensions
 	// SessionID and Payload are set by RecordReader, and point into the entry.
 	SessionID, Payload []byte
 	PayloadOffset      int
@@ -70,7 +76,11 @@ type Record struct {
 
 // AppendRecord adds a record to a list. It ignores r.SessionID and r.Payload.
 func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, payload []byte) []byte {
-	buffer = append(buffer, byte(r.Flags))
+	flags := r.Flags
+	if r.Extensions != "" {
+		flags |= hasExtraField
+	}
+	buffer = append(buffer, byte(flags))
 	for _, value := range [...]uint64{
 		r.Head.Version, r.Head.Version - r.Head.RewriteVersion, r.Head.FirstIndex, r.Head.NextIndex,
 		uint64(r.MessageCount),
@@ -84,6 +94,9 @@ func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, pa
 	if r.Flags&HasCommitIDTime != 0 {
 		buffer = binary.AppendUvarint(buffer, encodeZigzag(r.CommitIDTime-baseTime))
 	}
+	if r.Extensions != "" {
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(r.Extensions))), r.Extensions...)
+	}
 	if r.Flags&HasMetadata != 0 {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(r.Metadata))), r.Metadata...)
 	}
@@ -94,17 +107,18 @@ func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, pa
 func encodeZigzag(value int64) uint64 { return uint64(value<<1) ^ uint64(value>>63) }
 func decodeZigzag(value uint64) int64 { return int64(value>>1) ^ -int64(value&1) }
 
-// RecordReader decodes a list, and allocates only for metadata.
+// RecordReader decodes a list, and allocates only for metadata and extensions.
 type RecordReader struct {
-	baseTime int64
-	data     []byte
-	offset   int
-	Err      error
+	baseTime         int64
+	data             []byte
+	offset           int
+	allowsExtensions bool
+	Err              error
 }
 
 // NewRecordReader reads the list that starts at offset and ends with data.
-func NewRecordReader(data []byte, offset int) RecordReader {
-	reader := RecordReader{data: data, offset: offset}
+func NewRecordReader(data []byte, offset int, allowsExtensions bool) RecordReader {
+	reader := RecordReader{data: data, offset: offset, allowsExtensions: allowsExtensions}
 	reader.baseTime = int64(reader.readFixed64())
 	if reader.readUvarint() != 0 {
 		reader.readBytes(voterIDsSize)
@@ -159,9 +173,8 @@ func (r *RecordReader) ReadRecord(next *Record) bool {
 	if next.Flags&HasCommitIDTime != 0 {
 		next.CommitIDTime = r.baseTime + decodeZigzag(r.readUvarint())
 	}
-	if next.Flags&hasClient != 0 {
-		r.readFixed64()
-		r.readUvarint()
+	if next.Flags&hasExtraField != 0 {
+		r.readExtraField(next)
 	}
 	if next.Flags&HasMetadata != 0 {
 		next.Metadata = string(r.readBytes(r.readUvarint()))
@@ -170,6 +183,19 @@ func (r *RecordReader) ReadRecord(next *Record) bool {
 	next.Payload = r.readBytes(r.readUvarint())
 	next.PayloadOffset = r.offset - len(next.Payload)
 	return r.Err == nil
+}
+
+func (r *RecordReader) readExtraField(next *Record) {
+	next.Flags &^= hasExtraField
+	if !r.allowsExtensions {
+		r.readFixed64()
+		r.readUvarint()
+		return
+	}
+	next.Extensions = format.Extensions(r.readBytes(r.readUvarint()))
+	if !next.Extensions.IsValid() {
+		r.Err = errInvalidExtensions
+	}
 }
 
 func (r *Result) HasOpaqueCommitID() bool {

@@ -49,6 +49,7 @@ var faults = []fault{
 	{"rolled-back disk", 2, (*simulatedCluster).rollBackDisk},
 	{"power loss beside a dead node", 2, (*simulatedCluster).failBesideDeadNode},
 	{"destroyed machine", 1, (*simulatedCluster).destroyMachine},
+	{"upgrade", 1, (*simulatedCluster).advanceUpgrade},
 	{"split", 2, (*simulatedCluster).splitPartition},
 	{"join", 1, (*simulatedCluster).joinMachine},
 	{"decommission", 1, (*simulatedCluster).decommissionMachine},

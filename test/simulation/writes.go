@@ -16,10 +16,11 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// writeRequest has exactly one field set.
+// writeRequest has either commit or delete.
 type writeRequest struct {
-	commit *pb.CommitRequest
-	delete *pb.DeleteRequest
+	commit         *pb.CommitRequest
+	delete         *pb.DeleteRequest
+	extensionEdits []backend.ExtensionEdit
 }
 
 func (r writeRequest) getSessionID() string { return r.commit.GetSessionId() + r.delete.GetSessionId() }
@@ -29,7 +30,9 @@ func (r writeRequest) prepareWrite() (backend.Write, *pb.Error) {
 	if r.delete != nil {
 		return backend.PrepareDelete(r.delete)
 	}
-	return backend.PrepareCommit(r.commit)
+	write, err := backend.PrepareCommit(r.commit)
+	write.ExtensionEdits = r.extensionEdits
+	return write, err
 }
 
 // findLiteralMarkers returns the markers of the messages that compression has left intact in payload.

@@ -70,6 +70,8 @@ type Write struct {
 	IgnoresAppends bool
 	// Metadata is nil to keep that of the session, and empty to clear it.
 	Metadata *string
+	// ExtensionEdits are applied in order. Fingerprint must cover the request fields that they stem from.
+	ExtensionEdits []ExtensionEdit
 
 	// HasCommitID reports whether the three fields below are set.
 	HasCommitID bool

@@ -274,18 +274,22 @@ func (i *initialization) sendJoinRequests(ctx context.Context, clusterID uint64)
 	})
 }
 
-func (i *initialization) completeMap(ctx context.Context, initialMap *clustermap.Map) error {
-	i.addFormatVersion(initialMap)
-	return i.addSettings(ctx, initialMap)
-}
-
-// addFormatVersion gives a new cluster the newest format that all of its nodes read.
-func (i *initialization) addFormatVersion(initialMap *clustermap.Map) {
-	version := uint32(clusterformat.Newest)
-	for _, node := range i.nodes {
-		version = min(version, node.supportedFormatVersion)
+// completeMap gives a new cluster its settings, and the newest format version that all of its nodes support.
+func (i *initialization) completeMap(
+	ctx context.Context, initialMap *clustermap.Map, manifests []*format.Manifest,
+) error {
+	oldest := slices.MinFunc(i.nodes, func(a, b initialNode) int {
+		return cmp.Compare(a.supportedFormatVersion, b.supportedFormatVersion)
+	})
+	hasExtensions := slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
+		return format.GetRunsVersion(manifest.Runs...) >= format.ExtensionsVersion
+	})
+	if hasExtensions && oldest.supportedFormatVersion < uint32(clusterformat.SessionExtensions) {
+		return channel.NewRefusal("node %s supports format version %d, but the bucket's data needs %d; upgrade it",
+			oldest.Address, oldest.supportedFormatVersion, clusterformat.SessionExtensions)
 	}
-	initialMap.GetGroup(clustermap.ControllerID).ActiveFormatVersion = version
+	initialMap.GetGroup(clustermap.ControllerID).ActiveFormatVersion = oldest.supportedFormatVersion
+	return i.addSettings(ctx, initialMap)
 }
 
 // addSettings completes a new cluster's map with the settings of the restored cluster, or else with the

@@ -26,8 +26,8 @@ type TakeoverOptions struct {
 	Nodes   []*clustermap.Node
 	// Timeout bounds the wait for each new node to answer, and for the old nodes to stop.
 	Timeout time.Duration
-	// CompleteMap adds the settings and the bucket format to the initial map.
-	CompleteMap func(context.Context, *clustermap.Map) error
+	// CompleteMap adds the settings and the format version to the initial map.
+	CompleteMap func(context.Context, *clustermap.Map, []*format.Manifest) error
 }
 
 // ErrCompetingInit is the error of TakeOverStore if another takeover has started on the same store.

@@ -209,7 +209,7 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 	if t.Request.Restore {
 		plan.originID = t.previous.GetOriginID()
 	}
-	if err := t.CompleteMap(ctx, plan.ClusterMap); err != nil {
+	if err := t.CompleteMap(ctx, plan.ClusterMap, manifests); err != nil {
 		return nil, err
 	}
 	quarantineWarnings := describeQuarantine(manifests)

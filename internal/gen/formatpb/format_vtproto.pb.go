@@ -259,6 +259,7 @@ func (m *Run) CloneVT() *Run {
 	r.ReclaimableBytes = m.ReclaimableBytes
 	r.OldestUpdateTime = m.OldestUpdateTime
 	r.HasMetadata = m.HasMetadata
+	r.HasExtensions = m.HasExtensions
 	r.CompleteAfterVersion = m.CompleteAfterVersion
 	r.LastVersion = m.LastVersion
 	if rhs := m.DataRanges; rhs != nil {
@@ -1197,6 +1198,18 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.HasExtensions {
+		i--
+		if m.HasExtensions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.LastVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion))
@@ -2436,6 +2449,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.LastVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVersion))
+	}
+	if m.HasExtensions {
+		n += 3
 	}
 	if m.Requests != nil {
 		l = m.Requests.SizeVT()
@@ -4582,6 +4598,26 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExtensions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExtensions = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
@@ -8550,6 +8586,26 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExtensions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExtensions = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)

@@ -261,7 +261,7 @@ func (s *Session) addRecord(entryIndex uint64, r *session.Record) {
 	if r.Flags&(session.HasMetadata|session.IsDelete) != 0 {
 		metadata = r.Metadata
 	}
-	s.Head, s.KeptEndIndex = r.Head.WithMetadata(metadata), min(s.KeptEndIndex, firstIndex)
+	s.Head, s.KeptEndIndex = r.Head.WithStrings(metadata, r.Extensions), min(s.KeptEndIndex, firstIndex)
 	s.snapshotEndIndex = min(s.snapshotEndIndex, firstIndex)
 	s.HasMetadataRemoval = s.HasMetadataRemoval || r.Flags&session.RemovesMetadata != 0
 	s.HasRemoval = s.HasRemoval || r.Flags&session.HasRemoval != 0

@@ -20,7 +20,10 @@ const (
 	MetadataVersion = 4
 	// RecoveryVersion is the version of a Recovery entry.
 	RecoveryVersion = 5
-	newestVersion   = RecoveryVersion
+	// ExtensionsVersion is the version of a Writes entry whose records can have extensions, and of an Edit entry with
+	// such a run.
+	ExtensionsVersion = 6
+	newestVersion     = ExtensionsVersion
 )
 
 // Kind selects the body of an entry.
@@ -68,6 +71,9 @@ func AppendWritesHeader(buffer []byte, baseTime int64) []byte {
 
 // AppendRecord calls session.AppendRecord for the Writes entry in buffer, and raises its version if necessary.
 func AppendRecord(buffer []byte, baseTime int64, r *session.Record, sessionID string, payload []byte) []byte {
+	if r.Extensions != "" {
+		buffer[0] = ExtensionsVersion
+	}
 	if r.Flags&session.HasMetadata != 0 {
 		buffer[0] = max(buffer[0], MetadataVersion)
 	}
@@ -79,5 +85,5 @@ func AppendRecord(buffer []byte, baseTime int64, r *session.Record, sessionID st
 
 // NewRecordReader reads the records of the Writes entry in data.
 func NewRecordReader(data []byte) session.RecordReader {
-	return session.NewRecordReader(data, HeaderSize)
+	return session.NewRecordReader(data, HeaderSize, data[0] >= ExtensionsVersion)
 }

@@ -16,8 +16,8 @@ func drawRecord(t *rapid.T, baseTime int64) session.Record {
 		SessionID: rapid.SliceOfN(rapid.Byte(), 1, 40).Draw(t, "sessionID"),
 		Payload:   rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "payload"),
 	}
-	const hasClient = 1 << 4 // Only earlier releases write this flag.
-	r.Flags = session.Flags(rapid.Byte().Draw(t, "flags")) &^ hasClient
+	const hasExtraField = 1 << 4 // Only the encoding has this flag.
+	r.Flags = session.Flags(rapid.Byte().Draw(t, "flags")) &^ hasExtraField
 	r.MessageCount = rapid.Uint32().Draw(t, "messageCount")
 	r.Head = session.Head{
 		Version: rapid.Uint64().Draw(t, "version"), RewriteVersion: rapid.Uint64().Draw(t, "rewriteVersion"),
@@ -34,6 +34,9 @@ func drawRecord(t *rapid.T, baseTime int64) session.Record {
 	if r.Flags&session.HasMetadata != 0 {
 		r.Metadata = rapid.String().Draw(t, "metadata")
 	}
+	if rapid.IntRange(0, 3).Draw(t, "extension selector") == 3 {
+		r.Extensions = r.Extensions.WithValue(200, rapid.StringN(1, 60, 255).Draw(t, "extension"))
+	}
 	return r
 }
 
@@ -46,8 +49,10 @@ func TestWritesEntryRoundTripAndTruncation(t *testing.T) {
 		for range rapid.IntRange(1, 5).Draw(t, "recordCount") {
 			r := drawRecord(t, baseTime)
 			data = AppendRecord(data, baseTime, &r, string(r.SessionID), r.Payload)
-			if r.Flags&session.HasMetadata != 0 {
-				expectedVersion = MetadataVersion
+			if r.Extensions != "" {
+				expectedVersion = ExtensionsVersion
+			} else if r.Flags&session.HasMetadata != 0 {
+				expectedVersion = max(expectedVersion, MetadataVersion)
 			} else if r.Flags&session.IsFragmented != 0 {
 				expectedVersion = max(expectedVersion, FragmentVersion)
 			}
@@ -100,6 +105,8 @@ func TestEntryWithVotersAndClientsDecodes(t *testing.T) {
 func FuzzWritesEntry(f *testing.F) {
 	r := session.Record{Result: session.Result{Flags: session.HasCommitID | session.HasCommitIDTime}}
 	f.Add(AppendRecord(AppendWritesHeader(nil, 0), 0, &r, "session", []byte("payload")))
+	r.Extensions = r.Extensions.WithValue(200, "first").WithValue(201, "second")
+	f.Add(AppendRecord(AppendWritesHeader(nil, 0), 0, &r, "session", []byte("payload")))
 	f.Add([]byte(entryWithVotersAndClients))
 	f.Add([]byte{entryVersion, byte(Writes), 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -110,6 +117,9 @@ func FuzzWritesEntry(f *testing.F) {
 		for r := (session.Record{}); reader.ReadRecord(&r); {
 			if !bytes.Equal(data[r.PayloadOffset:][:len(r.Payload)], r.Payload) {
 				t.Fatalf("payloadOffset %d does not locate the payload", r.PayloadOffset)
+			}
+			if !r.Extensions.WithValue(255, "last").IsValid() {
+				t.Fatalf("the decoded extensions %q are invalid", r.Extensions)
 			}
 		}
 	})

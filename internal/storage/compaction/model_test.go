@@ -86,7 +86,7 @@ func TestRandomHistoryMatchesTheModelAndLeavesNoGarbage(t *testing.T) {
 			c.setLayout(drawLayout(t))
 			upgradeIndex := rapid.SampledFrom([]int{0, 0, 0, 8, 100}).Draw(t, "actions before the upgrade")
 			for index := range rapid.IntRange(5, 25).Draw(t, "action count") {
-				c.hasOldNodes = index < upgradeIndex
+				c.hasOldNodes, c.WritesExtensions = index < upgradeIndex, index >= upgradeIndex+4
 				drawAction(t, c)
 				c.CheckTrees()
 				c.CheckBucket()

@@ -34,6 +34,7 @@ const (
 	deletedFlag = 1 << iota
 	segmentedEntryFlag
 	metadataFlag
+	extensionsFlag
 )
 
 func encodeBool(value bool) uint64 {
@@ -44,13 +45,17 @@ func encodeBool(value bool) uint64 {
 }
 
 func appendHead(destination []byte, head Head, flags uint64) []byte {
-	flags |= encodeBool(head.IsDeleted)*deletedFlag | encodeBool(head.Metadata != "")*metadataFlag
+	flags |= encodeBool(head.IsDeleted)*deletedFlag | encodeBool(head.Metadata != "")*metadataFlag |
+		encodeBool(head.Extensions != "")*extensionsFlag
 	destination = appendUvarints(destination, flags,
 		head.Version, head.Version-head.RewriteVersion, head.FirstIndex, head.NextIndex, uint64(head.UpdateTime))
-	if head.Metadata == "" {
-		return destination
+	if head.Metadata != "" {
+		destination = appendBytes(destination, []byte(head.Metadata))
 	}
-	return appendBytes(destination, []byte(head.Metadata))
+	if head.Extensions != "" {
+		destination = appendBytes(destination, []byte(head.Extensions))
+	}
+	return destination
 }
 
 // AppendSessionEntry appends the value of a session in the table of a run of version 1.
@@ -64,7 +69,7 @@ func AppendSessionEntry(destination []byte, head Head, extents []Extent) []byte 
 }
 
 func (d *decoder) readHead() (head Head, isSegmented bool) {
-	flags := d.readBounded(deletedFlag | segmentedEntryFlag | metadataFlag)
+	flags := d.readBounded(deletedFlag | segmentedEntryFlag | metadataFlag | extensionsFlag)
 	head.IsDeleted = flags&deletedFlag != 0
 	head.Version = d.readUvarint()
 	head.RewriteVersion = head.Version - d.readUvarint()
@@ -72,7 +77,10 @@ func (d *decoder) readHead() (head Head, isSegmented bool) {
 	if flags&metadataFlag != 0 {
 		head.Metadata = string(d.readBytes())
 	}
-	if head.FirstIndex > head.NextIndex {
+	if flags&extensionsFlag != 0 {
+		head.Extensions = Extensions(d.readBytes())
+	}
+	if head.FirstIndex > head.NextIndex || !head.Extensions.IsValid() {
 		d.fail()
 	}
 	return head, flags&segmentedEntryFlag != 0

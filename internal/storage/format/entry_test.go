@@ -18,6 +18,7 @@ func TestEntriesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		head := rapid.Make[Head]().Draw(t, "head")
 		head.FirstIndex = min(head.FirstIndex, head.NextIndex)
+		head.Extensions = Extensions("").WithValue(200, rapid.StringN(0, 9, -1).Draw(t, "extension"))
 		extents := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Extent {
 			firstIndex, sizes := rapid.Uint64Max(1<<53).Draw(t, "first index"), rapid.Int64Range(0, maxObjectSize)
 			return Extent{

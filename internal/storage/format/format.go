@@ -27,7 +27,8 @@ type Head struct {
 	UpdateTime     int64
 	IsDeleted      bool
 	// Metadata is empty if the session has none.
-	Metadata string
+	Metadata   string
+	Extensions Extensions
 }
 
 // Commit holds the messages [FirstIndex, FirstIndex+MessageCount), encoded by package payload.
@@ -52,9 +53,10 @@ type DedupRecord struct {
 
 // The versions of the stored formats. Each object has the lowest one that can express its content.
 const (
-	PlainVersion     = 1
-	EncryptedVersion = 2
-	MetadataVersion  = 3
+	PlainVersion      = 1
+	EncryptedVersion  = 2
+	MetadataVersion   = 3
+	ExtensionsVersion = 4
 )
 
 // SelectVersion returns the version of an object that does or does not depend on encryption.
@@ -66,7 +68,10 @@ func SelectVersion(isEncrypted bool) byte {
 }
 
 // SelectIndexVersion returns the version of an index file, or of a manifest with such runs.
-func SelectIndexVersion(hasSegments, hasMetadata bool) byte {
+func SelectIndexVersion(hasSegments, hasMetadata, hasExtensions bool) byte {
+	if hasExtensions {
+		return ExtensionsVersion
+	}
 	if hasMetadata {
 		return MetadataVersion
 	}
@@ -91,9 +96,9 @@ func validateHeader(data []byte, magic string) error {
 	if len(data) < HeaderSize || string(data[:len(magic)]) != magic {
 		return newCorruptionError("expected magic %q", magic)
 	}
-	if version := data[len(magic)]; version < PlainVersion || version > MetadataVersion {
+	if version := data[len(magic)]; version < PlainVersion || version > ExtensionsVersion {
 		return fmt.Errorf("%s format version %d is not supported, expected at most %d",
-			magic, version, MetadataVersion)
+			magic, version, ExtensionsVersion)
 	}
 	return nil
 }

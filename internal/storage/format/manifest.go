@@ -31,7 +31,7 @@ func EncodeManifest(manifest *Manifest) []byte {
 func GetRunsVersion(runs ...*formatpb.Run) byte {
 	var version byte = PlainVersion
 	for _, run := range runs {
-		version = max(version, SelectIndexVersion(run.GetHasSegments(), run.GetHasMetadata()))
+		version = max(version, SelectIndexVersion(run.GetHasSegments(), run.GetHasMetadata(), run.GetHasExtensions()))
 	}
 	return version
 }

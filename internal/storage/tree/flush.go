@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -30,8 +31,8 @@ type FlushInput struct {
 	PreviousVersion uint64
 	// Sessions is sorted by ID. A change is valid only while it is yielded.
 	Sessions iter.Seq[SessionChange]
-	// HasMetadata must be true if the head of any change has metadata.
-	HasMetadata bool
+	// HasMetadata and HasExtensions must be true if the head of any change has that field.
+	HasMetadata, HasExtensions bool
 	// Requests is sorted by session hash.
 	Requests []format.SessionRequests
 	// Dedup is sorted in place.
@@ -54,7 +55,7 @@ type FlushInput struct {
 
 // WriteRun uploads input and returns the edit that adds it to the manifest.
 func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
-	w := s.newRunWriter(ctx, job, writerOptions{hasMetadata: input.HasMetadata})
+	w := s.newRunWriter(ctx, job, writerOptions{hasMetadata: input.HasMetadata, hasExtensions: input.HasExtensions})
 	defer w.close()
 	if input.IsUncommitted {
 		format.WriteUncommittedMarker(w.file)
@@ -64,6 +65,9 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 		lastCommitTime = max(lastCommitTime, change.Head.UpdateTime)
 		if err := validateChange(change, w.key); err != nil {
 			return nil, err
+		}
+		if change.Head.Extensions != "" && !input.HasExtensions {
+			return nil, errors.New("a flushed session has extensions, but FlushInput.HasExtensions is false")
 		}
 		w.sessionHash = keyspace.HashSessionID(change.ID)
 		for _, commit := range change.Commits {

@@ -130,6 +130,7 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 		options.maxSessionCount += reader.Run.Sessions.EntryCount
 		options.encrypts = options.encrypts || reader.Run.HasSegments
 		options.hasMetadata = options.hasMetadata || reader.Run.HasMetadata
+		options.hasExtensions = options.hasExtensions || reader.Run.HasExtensions
 		m.keys = append(m.keys, make([]string, len(input.Objects[runIndex])))
 		m.kept = append(m.kept, make([]*keptObject, len(input.Objects[runIndex])))
 	}

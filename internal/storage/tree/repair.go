@@ -191,7 +191,7 @@ func (r *repairer) addSubstitute(session *sessionRepair, older format.Head) {
 		version := r.Manifest.HistoryVersion
 		entry.head = format.Head{
 			Version: version, RewriteVersion: version, FirstIndex: older.FirstIndex, NextIndex: older.NextIndex + 1,
-			UpdateTime: max(older.UpdateTime, r.Now), Metadata: older.Metadata,
+			UpdateTime: max(older.UpdateTime, r.Now), Metadata: older.Metadata, Extensions: older.Extensions,
 		}
 		lost := writer.newLostExtent(writer.uncertainObject, older.NextIndex, entry.head.NextIndex)
 		entry.extents = append(entry.extents, lost)
@@ -199,7 +199,7 @@ func (r *repairer) addSubstitute(session *sessionRepair, older format.Head) {
 	} else {
 		// Even without an extent, this head lets an erasure purge what the lost entry had removed.
 		entry.head = session.newer.head
-		entry.head.Metadata = "" // The format version of the damaged run may not allow any.
+		entry.head.Metadata, entry.head.Extensions = "", "" // The format version of the damaged run may not allow any.
 		entry.head.NextIndex = session.newer.getOlderEndIndex()
 		firstIndex := entry.head.FirstIndex
 		if !older.IsDeleted && older.RewriteVersion == entry.head.RewriteVersion {

@@ -26,6 +26,8 @@ type repairWriter struct {
 	objectIndexes map[format.ObjectID]int64
 	// These objects are never stored. Their keys tell incomplete sessions from uncertain ones.
 	lostObject, uncertainObject format.Object
+	// hasExtensions can be true for a source without any, because a substitute takes those of an older run.
+	hasExtensions bool
 }
 
 func newRepairWriter(ctx context.Context, store objstore.Store, job *Job, source RunReader) *repairWriter {
@@ -78,6 +80,7 @@ func (w *repairWriter) addEntry(sessionID string, hash keyspace.SessionHash, ent
 	if w.source.Run.HasSegments {
 		appendEntry = format.AppendSegmentedEntry
 	}
+	w.hasExtensions = w.hasExtensions || entry.head.Extensions != ""
 	w.sessions.AddEntry([]byte(sessionID), appendEntry(nil, entry.head, entry.extents), uint64(hash))
 }
 
@@ -111,7 +114,7 @@ func (w *repairWriter) finishRun() (*formatpb.Run, error) {
 	run.Requests, run.Removals, run.HasDigestFilter = requests, removals, false
 	run.Sessions, run.OldestUpdateTime = w.sessions.Finish(), 0
 	run.ObjectTableOffset, run.ObjectCount = format.WriteObjectTable(w.file, w.objects), int64(len(w.objects))
-	run.File = w.file.Finish()
+	run.File, run.HasExtensions = w.file.Finish(), run.HasExtensions || w.hasExtensions
 	for _, missing := range []format.Object{w.lostObject, w.uncertainObject} {
 		run.QuarantinedObjects = append(run.QuarantinedObjects,
 			&formatpb.QuarantinedObject{Key: missing.ID.GetDataKey(), State: formatpb.QuarantinedObject_MISSING})

@@ -46,6 +46,8 @@ type writerOptions struct {
 	encrypts bool
 	// hasMetadata selects format.MetadataVersion.
 	hasMetadata bool
+	// hasExtensions selects format.ExtensionsVersion.
+	hasExtensions bool
 }
 
 // runWriter streams one run: its data objects and its index file are uploaded as they fill.
@@ -95,7 +97,7 @@ func (s *IndexStore) newRunWriter(ctx context.Context, job *Job, options writerO
 	w.uploadMemory = sched.NewSemaphore(s.options.Runtime, cmp.Or(w.maxUploadMemorySize, uploadMemorySize))
 	w.pacer = pacing.NewPacer(ctx)
 	w.copy = w.local.newWriter(w.pacer)
-	version := format.SelectIndexVersion(w.encrypts, w.hasMetadata)
+	version := format.SelectIndexVersion(w.encrypts, w.hasMetadata, w.hasExtensions)
 	w.file = format.NewFileWriter(w.local.id, version, w.acquirePartBuffer, w.storePart)
 	w.sessions = format.NewTableWriter(w.file, w.maxSessionCount)
 	w.requests = format.NewTableWriter(w.file, 0)
@@ -272,7 +274,7 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
 	run.HasSegments = w.encrypts
-	run.HasMetadata = w.hasMetadata
+	run.HasMetadata, run.HasExtensions = w.hasMetadata, w.hasExtensions
 	listWriters(run, w.objects, func(format.ObjectID) bool { return true })
 	return run
 }

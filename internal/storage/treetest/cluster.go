@@ -4,6 +4,7 @@ package treetest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -67,6 +68,8 @@ type Cluster struct {
 	Layout tree.Layout
 	// ForgetsSegments saves memory, but hides the encrypted bytes from FindBytes.
 	ForgetsSegments bool
+	// WritesExtensions makes each write change one of three extensions of its session.
+	WritesExtensions bool
 	// WritesManifestCopies makes partitions publish as a node does. Otherwise they write no copy, like release 0.3.
 	WritesManifestCopies bool
 
@@ -222,6 +225,10 @@ func (c *Cluster) updateSession(id string) *Session {
 	session.Head.Version = c.version
 	session.Head.UpdateTime = c.Runtime.Now().UnixMicro()
 	session.Head.IsDeleted = false
+	if c.WritesExtensions {
+		tag := format.ExtensionTag(200 + c.version%3)
+		session.Head.Extensions = session.Head.Extensions.WithValue(tag, fmt.Sprint(c.version))
+	}
 	c.isUnflushed[id] = true
 	return session
 }
@@ -263,7 +270,7 @@ func (c *Cluster) Trim(id string, index uint64) {
 func (c *Cluster) Delete(id string) {
 	c.Truncate(id, 0)
 	c.Sessions[id].Head.IsDeleted = true
-	c.Sessions[id].Head.Metadata = ""
+	c.Sessions[id].Head.Metadata, c.Sessions[id].Head.Extensions = "", ""
 }
 
 // FindPartition returns the partition of a session.
@@ -301,7 +308,7 @@ func (c *Cluster) flushPartition(p *Partition, ids []string) error {
 	}
 	c.flushedIndex++
 	input := tree.FlushInput{FlushedIndex: c.flushedIndex, LastVersion: c.version, Dedup: c.Dedup}
-	input.PreviousVersion = p.GetManifest().LastVersion
+	input.PreviousVersion, input.HasExtensions = p.GetManifest().LastVersion, c.WritesExtensions
 	for _, record := range c.Dedup {
 		input.MaxCommitIDTime, input.HasOpaqueCommitIDs = max(input.MaxCommitIDTime,
 			record.CommitTime), input.HasOpaqueCommitIDs || record.CommitTime == 0

@@ -469,3 +469,16 @@ func TestPruneAndBackupExcludeEachOther(t *testing.T) {
 	f.requireError(held.renew(f.ctx), "could not renew")
 	f.requireError(held.runWhileValid(f.ctx, func(context.Context) error { return nil }), "could not renew")
 }
+
+func TestRestoreKeepsExtensions(t *testing.T) {
+	f := newFixture(t)
+	f.WritesExtensions = true
+	flushSessions(f.Cluster)
+	target, id := memstore.New(), "session/3"
+	_, err := RestoreCluster(f.ctx, f.repository, target, f.createBackup().ID, RestoreOptions{}, &Progress{})
+	f.Check(err)
+	heads, err := bucket.ReadHeads(f.ctx, f.Runtime, target, keyspace.AllHashes, []string{id})
+	if expected := f.Sessions[id].Head; err != nil || expected.Extensions == "" || heads[id].Head != expected {
+		t.Errorf("the restored head is %+v, expected %+v; error: %v", heads[id].Head, expected, err)
+	}
+}
