@@ -53,7 +53,7 @@ func (n *Node) monitorImpairments() error {
 		previous = current
 		n.trees.SetStoreImpaired(current&replication.ImpairedStore != 0)
 		n.host.Post(func() {
-			if n.host.UpdateImpairments(current)&replication.ImpairedStore != 0 || n.partitions.SuspectsStore() {
+			if n.host.UpdateImpairments(current)&replication.ImpairedStore != 0 || n.partitionShard.SuspectsStore() {
 				n.storeProbe.signal.Notify()
 			}
 		})
@@ -106,17 +106,17 @@ func (n *Node) checkStoreAccess(key string) error {
 		_, err = n.guard.Get(n.ctx, key, 0, objstore.WholeObject)
 	}
 	if n.storeProbe.hasSmallRequestFailed {
-		n.partitions.ClearFailedUploads()
+		n.partitions.GetFlushService().ClearFailedUploads()
 	}
 	n.storeProbe.hasSmallRequestFailed = err != nil
-	size := n.partitions.GetFailedUploadSize()
+	size := n.partitions.GetFlushService().GetFailedUploadSize()
 	if err != nil || size == 0 {
 		return err
 	}
 	if err := n.guard.Put(n.ctx, key, make([]byte, size)); err != nil {
 		return err
 	}
-	n.partitions.ClearFailedUploads()
+	n.partitions.GetFlushService().ClearFailedUploads()
 	return n.guard.Put(n.ctx, key, []byte{0})
 }
 

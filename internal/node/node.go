@@ -20,6 +20,7 @@ import (
 	"github.com/qcommit/qcommit/internal/node/rollback"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/partition/flush"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -46,28 +47,29 @@ var ErrRetired = errors.New("the node retired its identity")
 
 // Node is a running node.
 type Node struct {
-	config     Config
-	ctx        context.Context
-	cancel     context.CancelFunc
-	tasks      *sched.Group
-	settings   *clustersettings.Current
-	log        *logstore.Store
-	guard      *ownership.Guard
-	verifier   *rollback.Verifier
-	cache      *cache.Cache
-	diskCache  *commitcache.Cache
-	scheduler  *pacing.Scheduler
-	trees      *tree.IndexStore
-	backlog    *backlog.TableStore
-	host       *replication.Host
-	formats    *clusterformat.Gate
-	partitions *partition.Manager
-	agent      *controller.Agent
-	readiness  readiness
-	erasure    diskErasure
-	reads      *disk.ReadMonitor
-	slowReads  slowReadDetector
-	storeProbe storeProbe
+	config         Config
+	ctx            context.Context
+	cancel         context.CancelFunc
+	tasks          *sched.Group
+	settings       *clustersettings.Current
+	log            *logstore.Store
+	guard          *ownership.Guard
+	verifier       *rollback.Verifier
+	cache          *cache.Cache
+	diskCache      *commitcache.Cache
+	scheduler      *pacing.Scheduler
+	trees          *tree.IndexStore
+	backlog        *backlog.TableStore
+	host           *replication.Host
+	formats        *clusterformat.Gate
+	partitions     *partition.Manager
+	partitionShard *partition.Shard
+	agent          *controller.Agent
+	readiness      readiness
+	erasure        diskErasure
+	reads          *disk.ReadMonitor
+	slowReads      slowReadDetector
+	storeProbe     storeProbe
 	// failure is the first fatal error, and result is the return value of Wait.
 	failure, result *sched.Future[struct{}]
 }
@@ -93,7 +95,7 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.closeStorage())
 	}
 	for _, task := range []func() error{
-		func() error { return n.host.Run(n.ctx, application{n.partitions, n.agent}) },
+		func() error { return n.host.Run(n.ctx, application{n.partitionShard, n.agent}) },
 		func() error { return n.agent.Run(n.ctx) },
 		func() error { n.verifier.Run(n.ctx); return nil },
 		n.maintainDirectory,
@@ -188,8 +190,8 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		return err
 	}
 	n.partitions = partition.NewManager(n.ctx, partition.Options{
-		Backlog: n.backlog, BacklogTables: backlogTables, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
-		Runtime: c.Runtime, Host: n.host, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger,
+		Backlog: n.backlog, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
+		Runtime: c.Runtime, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger,
 		Registerer: c.Registerer, Tasks: n.tasks, BootClock: c.BootClock, Verifier: n.verifier,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
 		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: c.FlushInterval,
@@ -199,9 +201,11 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		FragmentSize: c.FragmentSize, Formats: n.formats, PinLimit: c.MemoryCacheSize / 7 * 4,
 	})
+	n.partitionShard = n.partitions.NewShard(n.host, backlogTables)
+	partitions := agentPartitions{n.partitions, n.partitions.GetFlushService(), n.partitionShard}
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, ReadCachedCommits: n.diskCache.ReadForPeer, MeasureCPU: c.MeasureCPU,
-		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions,
+		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: partitions,
 		Log: n.log, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds,
 		DeadNodeTimeout: c.DeadNodeTimeout,
@@ -232,9 +236,16 @@ func (n *Node) openCaches(store objstore.Store) (err error) {
 	return nil
 }
 
+// agentPartitions implements controller.Partitions.
+type agentPartitions struct {
+	*partition.Manager
+	*flush.Service
+	*partition.Shard
+}
+
 // application gives the controller's group to the agent, and everything else to the partitions.
 type application struct {
-	*partition.Manager
+	*partition.Shard
 	agent *controller.Agent
 }
 
@@ -242,7 +253,7 @@ func (a application) NewStateMachine(group *replication.Group) replication.State
 	if group.ID() == controller.GroupID {
 		return a.agent.NewStateMachine(group)
 	}
-	return a.Manager.NewStateMachine(group)
+	return a.Shard.NewStateMachine(group)
 }
 
 func (n *Node) fail(err error) { n.failure.Set(struct{}{}, err) }
@@ -275,8 +286,8 @@ func (n *Node) writeFinalPositionRecord() {
 }
 
 func (n *Node) closeStorage() error {
-	if n.partitions != nil {
-		n.partitions.CloseBacklog()
+	if n.partitionShard != nil {
+		n.partitionShard.Close()
 	}
 	if n.trees != nil {
 		n.trees.Close()
@@ -292,7 +303,7 @@ func (n *Node) closeStorage() error {
 }
 
 // Backend returns the node's partitions.
-func (n *Node) Backend() backend.Backend { return n.partitions }
+func (n *Node) Backend() backend.Backend { return n.partitionShard }
 
 // Leaderships returns the partitions that the node leads.
 func (n *Node) Leaderships() *backend.Leaderships { return n.partitions.GetLeaderships() }

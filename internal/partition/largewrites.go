@@ -75,14 +75,14 @@ func (l *largeWrites) takeAll() []*largeWrite {
 
 // deferWrite takes over write and returns true if it is large or follows a deferred one to its session.
 func (w *writer) deferWrite(write queuedWrite) bool {
-	switch p := w.partition; {
+	switch {
 	case write.IsFragmented:
 		return false
 	case w.largeWrites.hasSession(write.Key):
 		w.largeWrites.addSuccessor(write)
 	case w.pageLoads.hasSession(write.Key):
 		w.pageLoads.addSuccessor(write)
-	case len(write.Payload) > p.manager.options.FragmentSize:
+	case len(write.Payload) > w.node.FragmentSize:
 		w.largeWrites.addWrite(write)
 	default:
 		return false
@@ -93,7 +93,7 @@ func (w *writer) deferWrite(write queuedWrite) bool {
 // processWrites gives the large writes the first turn, so that a full queue cannot starve their records.
 func (p *partition) processWrites() {
 	if p.writer != nil {
-		p.writer.pageLoads.refuseExpiredLoads(p.manager.host.Now(), errPageLoadTimeout)
+		p.writer.pageLoads.refuseExpiredLoads(p.shard.host.Now(), errPageLoadTimeout)
 	}
 	p.advanceLargeWrites()
 	p.processQueue()
@@ -110,17 +110,17 @@ func (p *partition) advanceLargeWrites() bool {
 	}
 	l := &w.largeWrites
 	switch {
-	case !p.mayAcceptWrites() || p.group.GetVoterCount() == 1:
+	case !p.mayAcceptWrites() || p.state.Group.GetVoterCount() == 1:
 		w.refuseLargeWrites(p.newUnreadyError())
 		return false
 	case w.isStalled():
 		w.refuseLargeWrites(p.newStalledError())
 		return false
-	case !p.hasSpaceForFragments():
+	case !w.hasSpaceForFragments():
 		// Fragments that cannot commit would block the entries that release space.
-		w.refuseLargeWrites(p.manager.newBufferFullError(buffer.FixedRetryDelay))
+		w.refuseLargeWrites(w.newBufferFullError(buffer.FixedRetryDelay))
 		return false
-	case !p.group.CanPropose() || l.current == nil && p.flusher.needsSeal():
+	case !p.state.Group.CanPropose() || l.current == nil && p.flushes.NeedsSeal():
 		return false
 	}
 	if l.current == nil {
@@ -151,31 +151,30 @@ func (p *partition) advanceLargeWrites() bool {
 // admitLargeWrite returns true or answers write. It runs before the first fragment, so that a duplicate, a
 // conflict or a refusal adds nothing to the log. The evaluation that counts is that of the record.
 func (w *writer) admitLargeWrite(write *largeWrite) bool {
-	p := w.partition
-	if p.manager.host.Now()-write.arrivedAt > timeouts.LargeWrite {
+	if w.shard.host.Now()-write.arrivedAt > timeouts.LargeWrite {
 		w.refuse(write.queuedWrite, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"partition %016x has replicated other large commits for %s", p.group.ID(), timeouts.LargeWrite))
+			"partition %016x has replicated other large commits for %s", w.state.Group.ID(), timeouts.LargeWrite))
 		return false
 	}
-	now := p.group.GetCommitTime().UnixMicro()
-	return w.acceptWrite(write.queuedWrite, now, p.group.LimitCommitTime(now), p.group.GetQuorumLevel(),
+	now := w.state.Group.GetCommitTime().UnixMicro()
+	return w.acceptWrite(write.queuedWrite, now, w.state.Group.LimitCommitTime(now), w.state.Group.GetQuorumLevel(),
 		&session.Record{})
 }
 
 // proposeFragments fills the window, and returns true once the whole payload is proposed.
 func (w *writer) proposeFragments(write *largeWrite) bool {
-	p, m, window := w.partition, w.partition.manager, &w.largeWrites.window
+	window := &w.largeWrites.window
 	for list := &write.fragments; list.PayloadSize < len(write.Payload); {
 		if !window.hasCapacity() {
 			return false
 		}
-		fragment := write.Payload[list.PayloadSize:min(len(write.Payload), list.PayloadSize+m.options.FragmentSize)]
-		m.entryBuffer = append(append(m.entryBuffer[:0], logentry.FragmentVersion, byte(logentry.Fragment)),
+		fragment := write.Payload[list.PayloadSize:min(len(write.Payload), list.PayloadSize+w.node.FragmentSize)]
+		w.shard.entryBuffer = append(append(w.shard.entryBuffer[:0], logentry.FragmentVersion, byte(logentry.Fragment)),
 			fragment...)
-		index := p.propose(m.entryBuffer)
-		window.addFragment(index, m.host.Now())
+		index := w.state.Propose(w.shard.entryBuffer)
+		window.addFragment(index, w.shard.host.Now())
 		list.PayloadSize, list.Indexes = list.PayloadSize+len(fragment), append(list.Indexes, index)
-		m.metrics.fragments.Inc()
+		w.metrics.fragments.Inc()
 	}
 	return true
 }

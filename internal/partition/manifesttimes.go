@@ -40,7 +40,7 @@ func (t manifestTime) getAppliedTime(clock bootclock.Clock, processStartTime tim
 
 func (p *partition) getManifestDigest() uint64 {
 	return xxhash.Sum64String(fmt.Sprintf("%x/%s",
-		p.group.Log().GetIncarnation(), format.GetManifestID(p.manifest).GetKey()))
+		p.state.Group.Log().GetIncarnation(), format.GetManifestID(p.state.Manifest).GetKey()))
 }
 
 func decodeManifestTimes(value []byte) []manifestTime {
@@ -51,42 +51,49 @@ func decodeManifestTimes(value []byte) []manifestTime {
 
 // recordManifestTime follows each change of p.manifest, which may be a replay.
 func (p *partition) recordManifestTime() {
-	m, digest := p.manager, p.getManifestDigest()
-	p.manifestAppliedAt = m.options.Runtime.Elapsed()
-	index := slices.IndexFunc(m.previousManifestTimes, func(saved manifestTime) bool { return saved.Digest == digest })
+	digest := p.getManifestDigest()
+	p.state.ManifestAppliedAt = p.shard.node.Runtime.Elapsed()
+	previous := p.shard.manager.previousManifestTimes
+	index := slices.IndexFunc(previous, func(saved manifestTime) bool { return saved.Digest == digest })
 	if index < 0 {
 		return
 	}
-	p.manifestAppliedAt = min(p.manifestAppliedAt,
-		m.previousManifestTimes[index].getAppliedTime(m.options.BootClock, m.startedAt))
-	state := *p.retention.Load()
-	state.dueAt = min(state.dueAt, p.manifestAppliedAt+m.getRetentionRetryDelay())
-	p.retention.Store(&state)
+	p.state.ManifestAppliedAt = min(p.state.ManifestAppliedAt,
+		previous[index].getAppliedTime(p.shard.node.BootClock, p.shard.node.StartedAt))
+	p.flushes.AdvanceRetentionScan()
 }
 
 // saveManifestTimes writes to the log only if the cluster has a retention, and a manifest or its rounded age
 // has changed.
-func (m *Manager) saveManifestTimes() {
-	options := &m.options
-	if m.host.Now() < m.nextManifestTimesAt || options.BootClock.ID == 0 || m.budget.GetUsage().WritableBytes <= 0 ||
-		options.Settings.Get().Retention == 0 {
+func (s *Shard) saveManifestTimes() {
+	options := s.node
+	if s.host.Now() < s.nextManifestTimesAt || options.BootClock.ID == 0 ||
+		s.node.Budget.GetUsage().WritableBytes <= 0 || options.Settings.Get().Retention == 0 {
 		return
 	}
-	m.nextManifestTimesAt = m.host.Now() + manifestTimesInterval
-	roundedTime := options.Runtime.Elapsed().Truncate(m.getRetentionRetryDelay() / manifestAgeStepCount)
+	s.nextManifestTimesAt = s.host.Now() + manifestTimesInterval
+	roundedTime := options.Runtime.Elapsed().Truncate(s.node.GetRetentionRetryDelay() / manifestAgeStepCount)
 	var times []manifestTime
-	for _, p := range m.partitions {
-		if p.manifest != nil {
+	for _, p := range s.partitions {
+		if p.state.Manifest != nil {
 			times = append(times, manifestTime{
 				Digest: p.getManifestDigest(), BootID: options.BootClock.ID,
-				KernelTime: p.manifestAppliedAt + options.BootClock.Offset,
-				MinAge:     max(0, max(roundedTime, m.startedAt)-p.manifestAppliedAt),
+				KernelTime: p.state.ManifestAppliedAt + options.BootClock.Offset,
+				MinAge:     max(0, max(roundedTime, s.node.StartedAt)-p.state.ManifestAppliedAt),
 			})
 		}
 	}
-	value, _ := binary.Append(nil, binary.LittleEndian, times) // A manifestTime has a fixed size.
-	if !slices.Equal(value, options.Log.GetMetadata(manifestTimesKey)) {
-		options.Log.SetMetadata(manifestTimesKey, value)
-		options.Log.Submit()
+	s.manager.storeManifestTimes(s.index, times)
+}
+
+// storeManifestTimes takes those of one shard.
+func (m *Manager) storeManifestTimes(shardIndex int, times []manifestTime) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.manifestTimes[shardIndex] = times
+	value, _ := binary.Append(nil, binary.LittleEndian, slices.Concat(m.manifestTimes...)) // The size is fixed.
+	if !slices.Equal(value, m.node.Log.GetMetadata(manifestTimesKey)) {
+		m.node.Log.SetMetadata(manifestTimesKey, value)
+		m.node.Log.Submit()
 	}
 }

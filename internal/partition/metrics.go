@@ -2,16 +2,16 @@ package partition
 
 import (
 	"math"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/qcommit/qcommit/internal/node/buffer"
 )
 
 type metrics struct {
-	writes, refusals, flushes, fragments, expirations  prometheus.Counter
+	writes, refusals, fragments                        prometheus.Counter
 	bufferedBytes, bufferFill, oldestUnflushed         prometheus.Gauge
-	republications                                     prometheus.Counter
 	mismatches, writableBytes, warmingReplicas         prometheus.Gauge
 	indexFill, secondsUntilFull, secondsUntilDrained   prometheus.Gauge
 	queueDuration, replicationDuration                 prometheus.Observer
@@ -32,8 +32,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Buckets: prometheus.ExponentialBuckets(25e-6, 2, 16),
 	}, []string{"stage"})
 	return &metrics{
-		republications: newCounter("qcommit_republished_manifests_total",
-			"Published manifests that this node found missing or corrupt in the bucket."),
 		mismatches: newGauge("qcommit_bucket_mismatch_partitions",
 			"Partitions led by this node whose log is older than the bucket, or newer than its objects."),
 		writableBytes: newGauge("qcommit_disk_available_bytes",
@@ -47,10 +45,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Time until a shrinking backlog has drained, or 0."),
 		writes:   newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
 		refusals: newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
-		flushes:  newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
 		fragments: newCounter("qcommit_fragments_total",
 			"Fragments of large commits that this node proposed as leader."),
-		expirations: newCounter("qcommit_expired_sessions_total", "Sessions deleted by the retention."),
 		bufferedBytes: newGauge("qcommit_buffered_bytes",
 			"Unflushed bytes of all local replicas, with their index overhead."),
 		bufferFill: newGauge("qcommit_buffer_fill_ratio", "Used fraction of the buffer."),
@@ -65,46 +61,23 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (s *metrics) update(m *Manager) {
-	var oldestAge time.Duration
-	mismatchCount, warmingCount := 0, 0
-	for _, p := range m.partitions {
-		if p.needsWarming() {
-			warmingCount++
-		}
-		if f := p.flusher; f != nil && (f.lineage.divergence != "" || f.lineage.bucketGap != "") {
-			mismatchCount++
-		}
-		oldestAge = max(oldestAge, p.getReportedUnflushedAge())
-	}
-	s.updateMaintenance(m)
-	s.warmingReplicas.Set(float64(warmingCount))
-	s.bufferedBytes.Set(float64(m.budget.GetUsage().BufferedBytes))
-	s.writableBytes.Set(float64(max(0, m.budget.GetUsage().WritableBytes)))
-	s.mismatches.Set(float64(mismatchCount))
-	status := m.GetDiskStatus()
+func (m *metrics) updateGauges(total summary, budget *buffer.Budget) {
+	m.oldestUnflushed.Set(total.oldestUnflushedAge.Seconds())
+	m.warmingReplicas.Set(float64(total.warmingCount))
+	m.mismatches.Set(float64(total.mismatchCount))
+	m.failingPartitions.Set(float64(total.failingCount))
+	m.damagedObjects.Set(float64(total.damagedObjectCount))
+	m.damagedSessions.Set(float64(total.damagedSessionCount))
+
+	usage, status := budget.GetUsage(), budget.GetDiskStatus()
+	m.bufferedBytes.Set(float64(usage.BufferedBytes))
+	m.writableBytes.Set(float64(max(0, usage.WritableBytes)))
+	m.bufferFill.Set(usage.Fill)
+	m.indexFill.Set(usage.IndexFill)
 	secondsUntilFull := math.Inf(1)
 	if status.SecondsUntilFull != nil {
 		secondsUntilFull = float64(*status.SecondsUntilFull)
 	}
-	s.secondsUntilFull.Set(secondsUntilFull)
-	s.secondsUntilDrained.Set(float64(status.GetSecondsUntilDrained()))
-	s.indexFill.Set(status.IndexFill)
-	s.bufferFill.Set(m.budget.GetUsage().Fill)
-	s.oldestUnflushed.Set(oldestAge.Seconds())
-}
-
-func (s *metrics) updateMaintenance(m *Manager) {
-	var objectCount, sessionCount, failingCount uint32
-	for _, p := range m.partitions {
-		health := p.getMaintenanceHealth()
-		objectCount += health.Damage.GetObjectCount()
-		sessionCount += health.Damage.GetSessionCount()
-		if health.CompactionError != "" || health.CollectionError != "" || health.ScrubError != "" {
-			failingCount++
-		}
-	}
-	s.damagedObjects.Set(float64(objectCount))
-	s.damagedSessions.Set(float64(sessionCount))
-	s.failingPartitions.Set(float64(failingCount))
+	m.secondsUntilFull.Set(secondsUntilFull)
+	m.secondsUntilDrained.Set(float64(status.GetSecondsUntilDrained()))
 }

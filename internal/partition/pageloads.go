@@ -6,18 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/partition/read"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
-)
-
-const (
-	// maxPageLoadCount bounds the threads of a node that wait for the index pages of commits, and those for others.
-	maxPageLoadCount = 64
 )
 
 var errPageLoadTimeout = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -73,7 +66,7 @@ func (l *pageLoads) completeLoad(load *pageLoad, pages tree.Pages, err error) {
 	}
 	writes := l.endLoad(load.writes[0].Key)
 	if err != nil {
-		l.handler.refuseWrites(writes, newIndexError(err))
+		l.handler.refuseWrites(writes, read.NewIndexError(err))
 	} else {
 		l.handler.resumeWrites(writes, pages)
 	}
@@ -104,62 +97,23 @@ func (l *pageLoads) refuseExpiredLoads(maxDeadline time.Duration, err *pb.Error)
 	}
 }
 
-func newIndexError(err error) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "cannot read an index file: %v", err)
-}
-
-// getCachedTree returns the tree for lookups on the event loop, which can return a *tree.PageMissError.
-func (p *partition) getCachedTree(pages tree.Pages) *tree.Tree {
-	return p.cachedView.GetTree(p.tree, pages)
-}
-
-// loadPages adds the page of miss, and others that write probably needs, to pages. It releases source,
-// and runs outside the event loop.
-func (m *Manager) loadPages(
-	ctx context.Context, source *tree.Tree, spilled backlog.Index,
-	miss *tree.PageMissError, pages tree.Pages, write *backend.Write, isLocalOnly bool,
-) (tree.Pages, error) {
-	defer source.Release()
-	slots := m.pageLoadSlots
-	if !isLocalOnly {
-		slots = m.bucketLoadSlots // In a store outage, these loads would otherwise take the slots of all commits.
-	}
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer slots.Release(1)
-	source.PrefetchFilters(miss, keyspace.HashSessionID(write.SessionID))
-	return source.LoadPages(miss, pages, isLocalOnly, func(view *tree.Tree) {
-		// The next evaluation repeats the lookups that it needs, and reports their errors.
-		if _, isFound, _ := spilled.GetHead(view, write.SessionID); !isFound {
-			_, _, _ = view.GetHead(write.SessionID)
-		}
-		if write.HasCommitID {
-			_, _, _ = spilled.FindDedup(view, write.SessionHash, write.DedupKey, write.CommitIDTime)
-			_, _, _ = view.FindDedup(write.DedupKey, write.CommitIDTime)
-		}
-		if write.HasCommitID && write.CommitIDTime == 0 {
-			_, _ = isRememberedRequest(view, write)
-		}
-	})
-}
-
 // handleIndexError evaluates write again later if err is a page miss, and otherwise answers it.
 func (w *writer) handleIndexError(write queuedWrite, err error) {
 	miss, isMiss := errors.AsType[*tree.PageMissError](err)
 	if !isMiss {
-		w.refuse(write, newIndexError(err))
+		w.refuse(write, read.NewIndexError(err))
 		return
 	}
-	m, source := w.partition.manager, w.partition.tree
-	ctx, cancel := context.WithCancel(m.ctx)
-	load := w.pageLoads.addLoad(write, m.host.Now()+timeouts.PageLoad, cancel)
+	source := w.state.Tree
+	ctx, cancel := context.WithCancel(w.node.Context)
+	load := w.pageLoads.addLoad(write, w.shard.host.Now()+timeouts.PageLoad, cancel)
 	source.Retain()
-	spilled := w.partition.backlog.index
-	m.startTask(func() {
+	spilled := w.state.Spilled.Index
+	w.node.StartTask(func() {
 		// No commit waits for the store. A delete may, because it frees the space that the disk lacks.
-		pages, err := m.loadPages(ctx, source, spilled, miss, write.pages, write.Write, !write.IsDelete)
-		m.host.Post(func() { w.pageLoads.completeLoad(load, pages, err) })
+		pages, err := w.shard.manager.pageLoader.LoadPages(ctx,
+			source, spilled, miss, write.pages, write.Write, !write.IsDelete)
+		w.shard.host.Post(func() { w.pageLoads.completeLoad(load, pages, err) })
 	})
 }
 

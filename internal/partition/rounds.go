@@ -28,7 +28,7 @@ type roundPacer struct {
 }
 
 // GetRoundInterval implements backend.Backend.
-func (m *Manager) GetRoundInterval() time.Duration { return time.Duration(m.pacer.interval.Load()) }
+func (s *Shard) GetRoundInterval() time.Duration { return time.Duration(s.pacer.interval.Load()) }
 
 func (r *roundPacer) addSubmissions(now time.Duration, count int) {
 	if elapsed := now - r.windowStart; elapsed >= rateWindow {

@@ -9,35 +9,32 @@ import (
 )
 
 // Submit implements backend.Backend.
-func (m *Manager) Submit(submissions ...backend.Submission) {
-	arrivedAt := m.options.Runtime.Elapsed()
-	m.host.Post(func() {
-		m.pacer.addSubmissions(m.host.Now(), len(submissions))
+func (s *Shard) Submit(submissions ...backend.Submission) {
+	arrivedAt := s.node.Runtime.Elapsed()
+	s.host.Post(func() {
+		s.pacer.addSubmissions(s.host.Now(), len(submissions))
 		for _, submission := range submissions {
 			if submission.Read != nil {
-				m.startRead(submission.Read, submission.Sink, arrivedAt)
+				s.startRead(submission.Read, submission.Sink, arrivedAt)
 			}
 			for index := range submission.Writes {
-				m.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
+				s.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
 			}
 			if submission.Read == nil && len(submission.Writes) == 0 {
-				m.results.Add(submission.Sink, nil, nil)
+				s.results.Add(submission.Sink, nil, nil)
 			}
 		}
 	})
 }
 
-// GetLeaderships returns the partitions that this node leads.
-func (m *Manager) GetLeaderships() *backend.Leaderships { return m.leaderships }
-
-func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {
-	p := m.findPartition(uint64(write.SessionHash))
+func (s *Shard) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {
+	p := s.findPartition(uint64(write.SessionHash))
 	if p == nil {
-		m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(uint64(write.SessionHash))})
+		s.respond(sink, &pb.Response{Id: write.RequestID, Error: s.newNotLeaderError(uint64(write.SessionHash))})
 		return
 	}
 	p.queue = append(p.queue, queuedWrite{
 		Request: session.Request{Write: write, Key: session.NewKey(write.SessionID)}, sink: sink, arrivedAt: arrivedAt,
 	})
-	p.group.Wake()
+	p.state.Group.Wake()
 }

@@ -8,13 +8,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/flush"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // replayBatchSize bounds the entries that CompareLogWithBucket holds in memory.
@@ -34,17 +33,17 @@ type unappliedLog struct {
 }
 
 func (p *partition) newUnappliedLog() *unappliedLog {
-	status := p.group.GetStatus()
-	return &unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage(), nil}
+	status := p.state.Group.GetStatus()
+	return &unappliedLog{p.state.Group.Log(), status.AppliedIndex + 1, status.LastIndex, p.state.GetLineage(), nil}
 }
 
 // CompareLogWithBucket returns nil if a replica would contain the bucket's state after applying its whole
 // log, as the survivor of a recovery does. The length of the log does not decide that: a deposed leader
 // has entries of its own term at the indexes of its successor's edits. Any task may call it.
-func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) error {
-	unapplied, err := replication.RunOnLoop(ctx, m.host, sched.NoTimeout, func() (*unappliedLog, error) {
-		p := m.findPartition(firstHash)
-		if p == nil || p.group.ID() != firstHash {
+func (s *Shard) CompareLogWithBucket(ctx context.Context, firstHash uint64) error {
+	unapplied, err := replication.RunOnLoop(ctx, s.host, sched.NoTimeout, func() (*unappliedLog, error) {
+		p := s.findPartition(firstHash)
+		if p == nil || p.state.Group.ID() != firstHash {
 			return nil, fmt.Errorf("%w: it has no state", ErrLogBehindBucket)
 		}
 		return p.newUnappliedLog(), nil
@@ -55,9 +54,9 @@ func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) er
 	if err := unapplied.visitEntries(unapplied.replayEntry); err != nil {
 		return fmt.Errorf("read the log: %w", err)
 	}
-	stored, err := bucket.LoadManifestsSince(ctx, m.options.Store, unapplied.lineage[0])
+	stored, err := bucket.LoadManifestsSince(ctx, s.node.Store, unapplied.lineage[0])
 	for _, lineage := range append(unapplied.rightHalves, unapplied.lineage) {
-		if divergence := describeDivergence(lineage, stored); divergence != "" {
+		if divergence := flush.DescribeDivergence(lineage, stored); divergence != "" {
 			return fmt.Errorf("%w: %s", ErrLogBehindBucket, divergence)
 		}
 	}
@@ -82,33 +81,15 @@ func (u *unappliedLog) visitEntries(visit func(*raftpb.Entry) error) error {
 
 // replayEntry extends the lineage if entry changes the manifest.
 func (u *unappliedLog) replayEntry(entry *raftpb.Entry) error {
-	manifest, data := u.lineage[len(u.lineage)-1], entry.GetData()
-	if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || entry.GetIndex() <= manifest.LogIndex {
+	if !logentry.HasData(entry) {
 		return nil
 	}
-	switch kind, err := logentry.DecodeKind(data); {
-	case err != nil:
-		return err
-	case kind == logentry.Edit:
-		edit := &formatpb.Edit{}
-		if err := edit.UnmarshalVT(data[logentry.HeaderSize:]); err != nil {
-			return err
-		}
-		if edited, rejection := format.ApplyEdit(manifest, edit, entry.GetIndex()); rejection == nil {
-			u.lineage = append(u.lineage, edited)
-		}
-	case kind == logentry.Split:
-		half, right := format.SplitManifest(manifest, entry.GetIndex())
-		if u.log.ID() >= right.FirstHash {
-			half = right
-		} else {
-			u.rightHalves = append(u.rightHalves, append(slices.Clone(u.lineage), right))
-		}
-		u.lineage = append(u.lineage, half)
-	case kind == logentry.Recovery:
-		generation, random, err := logentry.DecodeRecovery(data[logentry.HeaderSize:])
-		u.lineage = append(u.lineage, format.StartGeneration(manifest, generation, random, entry.GetIndex()))
-		return err
+	effect, err := logentry.Interpret(u.log.ID(), u.lineage[len(u.lineage)-1], entry.GetIndex(), entry.GetData())
+	if effect.RightHalf != nil {
+		u.rightHalves = append(u.rightHalves, append(slices.Clone(u.lineage), effect.RightHalf))
 	}
-	return nil
+	if effect.Manifest != nil {
+		u.lineage = append(u.lineage, effect.Manifest)
+	}
+	return err
 }

@@ -15,34 +15,33 @@ import (
 const maxPublicationCount = 8
 
 // SuspendWrites refuses the node's writes for duration, and flushes the partitions that it leads.
-func (m *Manager) SuspendWrites(duration time.Duration) {
-	m.suspendedUntil = m.host.Now() + duration
-	for _, p := range m.partitions {
-		if p.flusher != nil {
-			p.flusher.requestFlush()
+func (s *Shard) SuspendWrites(duration time.Duration) {
+	s.node.SuspendWrites(s.host.Now() + duration)
+	for _, p := range s.partitions {
+		if p.writer != nil {
+			p.flushes.RequestFlush()
 		}
 	}
 }
 
 func (p *partition) mayAcceptWrites() bool {
-	return p.IsReady() && !p.hasUnpublishedGeneration() && p.manager.host.Now() >= p.manager.suspendedUntil
+	return p.IsReady() && !p.hasUnpublishedGeneration() && !p.shard.node.AreWritesSuspended(p.shard.host.Now())
 }
 
 // HasUnflushedWrites reports whether a local log may hold a write that is not published.
-func (m *Manager) HasUnflushedWrites() bool {
-	return slices.ContainsFunc(m.partitions, func(p *partition) bool {
-		status := p.group.GetStatus()
-		_, hasUnpublishedWrite := p.findOldestUnpublished()
-		return status.AppliedIndex < status.LastIndex || hasUnpublishedWrite ||
-			p.isPublicationPending && p.group.IsElected()
+func (s *Shard) HasUnflushedWrites() bool {
+	return slices.ContainsFunc(s.partitions, func(p *partition) bool {
+		status := p.state.Group.GetStatus()
+		return status.AppliedIndex < status.LastIndex || p.state.HasUnpublishedWrite() ||
+			p.state.IsPublicationPending && p.state.Group.IsElected()
 	})
 }
 
 // ListPendingManifests returns the manifests from the snapshots of release 0.4.0 that the bucket may lack.
-func (m *Manager) ListPendingManifests() (manifests []*format.Manifest) {
-	for _, p := range m.partitions {
-		if p.isPublicationPending {
-			manifests = append(manifests, p.published)
+func (s *Shard) ListPendingManifests() (manifests []*format.Manifest) {
+	for _, p := range s.partitions {
+		if p.state.IsPublicationPending {
+			manifests = append(manifests, p.state.Published)
 		}
 	}
 	return manifests
@@ -51,11 +50,20 @@ func (m *Manager) ListPendingManifests() (manifests []*format.Manifest) {
 // PublishPendingManifests takes the result of ListPendingManifests, and runs in any task. It needs no leader, because
 // an installed snapshot is committed. It skips a manifest whose objects are lost.
 func (m *Manager) PublishPendingManifests(ctx context.Context, manifests []*format.Manifest) error {
-	return sched.RunConcurrently(m.options.Runtime, maxPublicationCount, len(manifests), func(index int) error {
-		err := bucket.PublishPendingManifest(ctx, m.options.Runtime, m.options.Store, manifests[index])
+	return sched.RunConcurrently(m.node.Runtime, maxPublicationCount, len(manifests), func(index int) error {
+		err := bucket.PublishPendingManifest(ctx, m.node.Runtime, m.node.Store, manifests[index])
 		if errors.Is(err, bucket.ErrIncompleteFlush) {
 			return nil
 		}
 		return err
 	})
+}
+
+// SetFlushesSuspended stops or resumes the uploads, edits and deletions of all partitions, because the bucket may be
+// an older copy.
+func (s *Shard) SetFlushesSuspended(isSuspended bool) {
+	s.manager.flushes.SetSuspended(isSuspended)
+	for _, p := range s.partitions {
+		p.state.Group.Wake()
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -49,6 +50,11 @@ type proposal struct {
 // pageLoads hold those that must wait. These parts do not know each other.
 type writer struct {
 	partition *partition
+	// The next four fields abbreviate those of partition.
+	state   *replica.State
+	shard   *Shard
+	node    *replica.Node
+	metrics *metrics
 
 	committed committedState
 	evaluator *session.Evaluator
@@ -62,71 +68,69 @@ type writer struct {
 }
 
 func newWriter(p *partition) *writer {
-	w := &writer{partition: p, lastHash: p.manifest.LastHash, committed: committedState{partition: p}}
-	w.evaluator = session.NewEvaluator(&w.committed, max(p.lastVersion, p.manifest.HistoryVersion))
-	w.pageLoads = pageLoads{handler: w, wakeGroup: p.group.Wake}
+	w := &writer{
+		partition: p, state: p.state, shard: p.shard, node: p.shard.node, metrics: p.shard.manager.metrics,
+		lastHash: p.state.Manifest.LastHash, committed: committedState{partition: p, state: p.state},
+	}
+	w.evaluator = session.NewEvaluator(&w.committed, max(p.state.LastVersion, p.state.Manifest.HistoryVersion))
+	w.pageLoads = pageLoads{handler: w, wakeGroup: p.state.Group.Wake}
 	return w
 }
 
 func (p *partition) processQueue() {
 	// A quorum of one voter has one disk. Only an operator's recovery leaves a single voter.
-	canServe := p.writer != nil && p.mayAcceptWrites() && p.group.GetVoterCount() > 1
+	canServe := p.writer != nil && p.mayAcceptWrites() && p.state.Group.GetVoterCount() > 1
 	switch {
 	case len(p.queue) == 0:
-	case canServe && p.writer.isStalled(), p.group.IsBlocked():
+	case canServe && p.writer.isStalled(), p.state.Group.IsBlocked():
 		p.refuseQueue(p.newStalledError())
-	case canServe && p.group.CanPropose():
+	case canServe && p.state.Group.CanPropose():
 		consumedCount := 0
 		for consumedCount < len(p.queue) && p.writer.hasCapacity() {
 			consumedCount += p.writer.proposeEntry(p.queue[consumedCount:])
 		}
 		p.queue = slices.Delete(p.queue, 0, consumedCount)
-	case p.group.ShouldHoldRequest(p.queue[0].arrivedAt):
-	case !p.group.IsElected():
-		p.refuseQueue(p.manager.newNotLeaderError(p.group.ID()))
-	case p.manager.host.Now()-p.queue[0].arrivedAt > timeouts.WriteQueue:
+	case p.state.Group.ShouldHoldRequest(p.queue[0].arrivedAt):
+	case !p.state.Group.IsElected():
+		p.refuseQueue(p.shard.newNotLeaderError(p.state.Group.ID()))
+	case p.shard.host.Now()-p.queue[0].arrivedAt > timeouts.WriteQueue:
 		p.refuseQueue(p.newUnreadyError())
 	}
 }
 
-func (p *partition) newStalledError() *pb.Error {
-	if p.group.IsBlocked() {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"partition %016x cannot commit, because its quorum needs a node whose disk is full; free space there, or "+
-				"start the missing node; qcommit status names both", p.group.ID())
-	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"partition %016x cannot commit, because a quorum does not sync its log", p.group.ID())
-}
-
 func (p *partition) refuseQueue(err *pb.Error) {
 	for _, write := range p.queue {
-		p.manager.respond(write.sink, &pb.Response{Id: write.RequestID, Error: err})
+		p.shard.respond(write.sink, &pb.Response{Id: write.RequestID, Error: err})
 	}
 	p.queue = nil
 }
 
+// IsWritingFragments implements flush.Writer.
+func (w *writer) IsWritingFragments() bool { return w.largeWrites.current != nil }
+
+// LimitRange implements flush.Writer.
+func (w *writer) LimitRange(lastHash uint64) { w.lastHash = lastHash }
+
 func (w *writer) hasCapacity() bool {
-	return w.proposedBytes < maxProposedBytes && len(w.proposals) < w.partition.manager.options.MaxProposalCount
+	return w.proposedBytes < maxProposedBytes && len(w.proposals) < w.node.MaxProposalCount
 }
 
 func (w *writer) isStalled() bool {
-	now := w.partition.manager.host.Now()
+	now := w.shard.host.Now()
 	return !w.hasCapacity() && now-w.proposals[0].proposedAt > timeouts.Proposal ||
 		w.largeWrites.window.getOldestAge(now) > timeouts.Proposal
 }
 
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
 func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
-	p, m := w.partition, w.partition.manager
-	now := p.group.GetCommitTime().UnixMicro()
-	baseTime := p.group.LimitCommitTime(now)
-	entry := logentry.AppendWritesHeader(m.entryBuffer[:0], baseTime)
+	now := w.state.Group.GetCommitTime().UnixMicro()
+	baseTime := w.state.Group.LimitCommitTime(now)
+	entry := logentry.AppendWritesHeader(w.shard.entryBuffer[:0], baseTime)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
-	quorumLevel := p.group.GetQuorumLevel()
+	quorumLevel := w.state.Group.GetQuorumLevel()
 	for offset, write := range queue {
 		if offset%session.PrefetchCount == 0 {
-			p.prefetchWrites(queue[offset:])
+			w.partition.prefetchWrites(queue[offset:])
 		}
 		if w.deferWrite(write) {
 			consumedCount++
@@ -144,24 +148,26 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		accepted = append(accepted, acceptedWrite{write, r.GetDedupRecord()})
 		w.evaluator.AddProposedWrite(write.Request, &r)
 	}
-	m.entryBuffer = entry
+	w.shard.entryBuffer = entry
 	if len(accepted) > 0 {
-		w.proposals = append(w.proposals, proposal{p.propose(entry), len(entry), m.host.Now(), accepted})
+		w.proposals = append(w.proposals, proposal{w.state.Propose(entry), len(entry), w.shard.host.Now(), accepted})
 		w.proposedBytes += len(entry)
-		m.metrics.queueDuration.Observe((m.host.Now() - accepted[0].arrivedAt).Seconds())
+		w.metrics.queueDuration.Observe((w.shard.host.Now() - accepted[0].arrivedAt).Seconds())
 	}
 	return consumedCount
 }
 
 // acceptWrite fills r and returns true. Otherwise it answers write without a change, or starts to load its pages.
-func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumLevel buffer.Level, r *session.Record) bool {
+func (w *writer) acceptWrite(
+	write queuedWrite, now, commitTime int64, quorumLevel buffer.Level, r *session.Record,
+) bool {
 	if uint64(write.SessionHash) > w.lastHash {
-		w.refuse(write, w.partition.manager.newNotLeaderError(uint64(write.SessionHash)))
+		w.refuse(write, w.shard.newNotLeaderError(uint64(write.SessionHash)))
 		return false
 	}
-	if session.IsFutureCommitID(write.CommitIDTime, now) && !w.partition.group.IsCommitTimeConfirmed() {
+	if session.IsFutureCommitID(write.CommitIDTime, now) && !w.state.Group.IsCommitTimeConfirmed() {
 		w.refuse(write, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"partition %016x has no second clock in contact to check the time of commit_id", w.partition.group.ID()))
+			"partition %016x has no second clock in contact to check the time of commit_id", w.state.Group.ID()))
 		return false
 	}
 	w.committed.pages, w.committed.quorumLevel = write.pages, quorumLevel
@@ -179,35 +185,25 @@ func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumLev
 
 // refuse answers with an error that says nothing about session state.
 func (w *writer) refuse(write queuedWrite, err *pb.Error) {
-	w.partition.manager.respond(write.sink, &pb.Response{Id: write.RequestID, Error: err})
+	w.shard.respond(write.sink, &pb.Response{Id: write.RequestID, Error: err})
 }
 
 func (w *writer) respondAfterBarrier(write queuedWrite, response *pb.Response) {
-	p := w.partition
-	p.group.Barrier(func(isConfirmed bool) {
+	w.state.Group.Barrier(func(isConfirmed bool) {
 		if !isConfirmed {
-			response = &pb.Response{Id: write.RequestID, Error: p.newBarrierError(uint64(write.SessionHash))}
+			response = &pb.Response{Id: write.RequestID, Error: w.partition.newBarrierError(uint64(write.SessionHash))}
 		}
-		p.manager.respond(write.sink, response)
+		w.shard.respond(write.sink, response)
 	})
-}
-
-// propose requires that Group.CanPropose was true in this iteration.
-func (p *partition) propose(data []byte) uint64 {
-	index, ok := p.group.Propose(data)
-	if !ok {
-		p.manager.host.Fail(fmt.Errorf("partition %016x: raft dropped a proposal of its leader", p.group.ID()))
-	}
-	return index
 }
 
 // completeProposal acknowledges the writes of a committed entry, and removes them from the overlay.
 // bufferedSize is what the entry takes in the buffer.
 func (w *writer) completeProposal(index uint64, bufferedSize int64) {
-	m, completed := w.partition.manager, w.proposals[0]
+	completed := w.proposals[0]
 	if completed.index != index {
-		m.host.Fail(fmt.Errorf("partition %016x applied index %d, expected its proposal %d",
-			w.partition.group.ID(), index, completed.index))
+		w.shard.host.Fail(fmt.Errorf("partition %016x applied index %d, expected its proposal %d",
+			w.state.Group.ID(), index, completed.index))
 		return
 	}
 	w.proposals = slices.Delete(w.proposals, 0, 1)
@@ -216,23 +212,23 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	for offset, write := range completed.writes {
 		w.evaluator.RemoveAppliedWrite(write.Request, write.outcome.Version)
 		bufferedSize -= getAdmissionSize(write.Write)
-		m.respond(write.sink, responses[offset].FillResponse(write.RequestID, write.IsDelete, write.outcome))
+		w.shard.respond(write.sink, responses[offset].FillResponse(write.RequestID, write.IsDelete, write.outcome))
 	}
-	m.budget.ChargeOverhead(bufferedSize)
-	w.partition.flusher.uploader.limiter.ChargeBytes(bufferedSize)
-	m.metrics.writes.Add(float64(len(completed.writes)))
-	latency := m.host.Now() - completed.proposedAt
-	m.pacer.latency.Add(latency)
-	m.congestion.recordLatency(latency)
-	m.metrics.replicationDuration.Observe(latency.Seconds())
+	w.node.Budget.ChargeOverhead(bufferedSize)
+	w.partition.flushes.GetBacklogLimiter().ChargeBytes(bufferedSize)
+	w.metrics.writes.Add(float64(len(completed.writes)))
+	latency := w.shard.host.Now() - completed.proposedAt
+	w.shard.pacer.latency.Add(latency)
+	w.shard.cache.RecordLatency(latency)
+	w.metrics.replicationDuration.Observe(latency.Seconds())
 }
 
 func (w *writer) abandonProposals() {
-	w.pageLoads.refuseExpiredLoads(math.MaxInt64, w.partition.manager.newNotLeaderError(w.partition.group.ID()))
-	w.refuseLargeWrites(w.partition.manager.newNotLeaderError(w.partition.group.ID()))
+	w.pageLoads.refuseExpiredLoads(math.MaxInt64, w.shard.newNotLeaderError(w.state.Group.ID()))
+	w.refuseLargeWrites(w.shard.newNotLeaderError(w.state.Group.ID()))
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id",
-		w.partition.group.ID())
+		w.state.Group.ID())
 	for _, abandoned := range w.proposals {
 		for _, write := range abandoned.writes {
 			w.refuse(write.queuedWrite, err)
@@ -249,10 +245,10 @@ func (p *partition) prefetchWrites(writes []queuedWrite) {
 	for index := range keys {
 		keys[index] = writes[index].Key
 	}
-	for _, table := range p.memtables {
+	for _, table := range p.state.Memtables {
 		table.PrefetchSessions(keys, true)
 	}
-	if p.lastReleased != nil {
-		p.lastReleased.PrefetchSessions(keys, true)
+	if p.state.LastReleased != nil {
+		p.state.LastReleased.PrefetchSessions(keys, true)
 	}
 }

@@ -69,7 +69,7 @@ func TestSplitFlushesTheLogThatGrewDuringItsFirstFlush(t *testing.T) {
 		s.commitToAllSessions()
 		s.sleep(time.Second)
 		s.store.outageCount++
-		manager := s.a.node.Backend().(*partition.Manager)
+		manager := s.a.node.Backend().(*partition.Shard)
 		s.a.node.Host().Post(func() { manager.RequestSplit(0, 0) })
 		s.sleep(100 * time.Millisecond)
 		s.commitMebibytes(4)

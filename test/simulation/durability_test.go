@@ -150,7 +150,7 @@ func TestSplitSkippedByOneReplicaSurvivesLossOfAnother(t *testing.T) {
 		s.requireFlush()
 		s.sleep(time.Second)
 		s.c.disk.SetStalled(true)
-		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Manager).RequestSplit(0, 0) })
+		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Shard).RequestSplit(0, 0) })
 		s.sleep(time.Second)
 		release := s.c.holdDown(true)
 		s.c.disk.SetStalled(false)

@@ -211,7 +211,7 @@ func TestErasureMeetsDeadlineWhilePartitionsKeepSplitting(t *testing.T) {
 		liveMarkers := s.recordExport()
 		for depth := uint32(1); s.scheduler.Elapsed() < deadline; depth++ {
 			for _, m := range s.machines {
-				m.node.Host().Post(func() { m.node.Backend().(*partition.Manager).RequestSplit(0, depth) })
+				m.node.Host().Post(func() { m.node.Backend().(*partition.Shard).RequestSplit(0, depth) })
 			}
 			s.sleep(min(3*time.Second, deadline-s.scheduler.Elapsed()))
 		}

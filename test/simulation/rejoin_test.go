@@ -123,7 +123,7 @@ func TestOldDiskDoesNotElectShorterLogInRepeatedSplit(t *testing.T) {
 		s.sleep(time.Second)
 		rollBack := g.backUpUnobserved()
 		g.filter = excludeMachines(s.c)
-		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Manager).RequestSplit(0, 0) })
+		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Shard).RequestSplit(0, 0) })
 		g.waitForRejoinCheck(s.c)
 		s.commitToAllSessions()
 		g.filter = excludeMachines(s.a)

@@ -75,7 +75,7 @@ func (l *steadyLoad) runSecond() int {
 		l.sleep(time.Second * loadCommitsPerStep / loadCommitRate)
 		for index, m := range l.machines {
 			l.highestFills[index] = max(l.highestFills[index],
-				m.node.Backend().(*partition.Manager).GetBufferUsage().Fill)
+				m.node.Backend().(*partition.Shard).GetBufferUsage().Fill)
 		}
 	}
 	return l.acknowledgedCount

@@ -216,13 +216,7 @@ func (r StoredRange) ExtractSessions() ([]*Session, error) {
 }
 
 func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.Entry) error {
-	if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
-		return nil
-	}
-	if kind, err := logentry.DecodeKind(entry.GetData()); kind != logentry.Writes {
-		return err
-	}
-	reader := logentry.NewRecordReader(entry.GetData())
+	reader := logentry.ReadRecords(entry)
 	var next session.Record
 	for reader.ReadRecord(&next) {
 		if next.Head.Version == 0 || !r.ContainsSession(keyspace.HashSessionIDBytes(next.SessionID)) {

@@ -1,0 +1,31 @@
+package flush
+
+import (
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/session"
+)
+
+const (
+	// A flush is spread over flushDutyCycle of the time in which its memtable filled, up to maxPacedFlushTime.
+	flushDutyCycle    = 0.6
+	maxPacedFlushTime = 4 * time.Second
+)
+
+// newFlushSchedule returns the schedule for a sealed memtable. Its deadline counts from the seal, so a flush
+// that waited for others or is retried catches up at full speed.
+func (s *Service) newFlushSchedule(table *session.Memtable) *pacing.Schedule {
+	period := min(table.SealedAt-table.FirstWriteAt, maxPacedFlushTime, s.node.GetFlushInterval()/2)
+	rate := float64(table.Size) / (flushDutyCycle * max(period, time.Millisecond).Seconds())
+	return pacing.NewSchedule(s.node.Runtime, rate, table.SealedAt+period)
+}
+
+// expediteUrgentUploads ends the pacing of uploads that a caller waits for, or that the buffer needs.
+func (f *flusher) expediteUrgentUploads() {
+	if f.node.NeedsFullSpeed() || len(f.requests) > 0 || f.splitter.requestedAt != 0 {
+		for _, running := range f.uploader.uploads {
+			running.schedule.RemoveLimit()
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package read
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/session"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	pageSize = backend.PageSize
+	// messageOverhead counts toward pageSize, so that empty messages fill a page too.
+	messageOverhead = 32
+	// minEncodedCommitSize is the mean commit size below which payloads cost more than plain messages.
+	minEncodedCommitSize = 128
+	// maxReadAttempts bounds the restarts of a read whose snapshot was released or collected.
+	maxReadAttempts = 8
+	// staleTreePollInterval separates the restarts of a read that waits for the next tree, until its timeout.
+	staleTreePollInterval = 100 * time.Millisecond
+)
+
+// isSnapshotReleased reports whether a flush or a merge has removed local data that a read needed.
+func isSnapshotReleased(err error) bool {
+	return errors.Is(err, raft.ErrCompacted) || errors.Is(err, tree.ErrIndexClosed)
+}
+
+// getRequestedRange returns the message indexes [low, high) that request selects.
+func getRequestedRange(request *pb.ReadRequest, head format.Head) (low, high uint64) {
+	low = min(max(request.GetFromIndex(), head.FirstIndex), head.NextIndex)
+	if request.LastCount != nil && *request.LastCount < head.NextIndex-low {
+		low = head.NextIndex - *request.LastCount
+	}
+	if request.Limit != 0 && request.Limit < head.NextIndex-low {
+		return low, low + request.Limit
+	}
+	return low, head.NextIndex
+}
+
+// page collects contiguous commits up to pageSize.
+type page struct {
+	commits   []format.Commit
+	size      int
+	nextIndex uint64
+}
+
+func (p *page) addCommit(commit format.Commit) error {
+	if commit.FirstIndex > p.nextIndex || commit.GetNextIndex() <= p.nextIndex {
+		return fmt.Errorf("version %d holds messages %d to %d, expected message %d",
+			commit.Version, commit.FirstIndex, commit.GetNextIndex(), p.nextIndex)
+	}
+	size, err := payload.GetDecodedSize(commit.Payload)
+	p.commits, p.nextIndex = append(p.commits, commit), commit.GetNextIndex()
+	p.size += size + messageOverhead*int(commit.MessageCount)
+	return err
+}
+
+// getPayloads returns payloads that hold exactly the messages [low, high). Only a commit that also has
+// other messages, which may be removed ones, is decoded.
+func (p *page) getPayloads(low, high uint64) ([][]byte, error) {
+	payloads := make([][]byte, 0, len(p.commits))
+	for _, commit := range p.commits {
+		encoded, start, end := commit.Payload, low-commit.FirstIndex, min(high, commit.GetNextIndex())-commit.FirstIndex
+		if start > 0 || end != uint64(payload.GetMessageCount(encoded)) {
+			var err error
+			encoded, err = commit.SlicePayload(int(start), int(end))
+			if err != nil {
+				return nil, err
+			}
+		}
+		payloads, low = append(payloads, encoded), commit.FirstIndex+end
+	}
+	return payloads, nil
+}
+
+// getCommitTimes returns the commit time of each of the messages [low, high).
+func (p *page) getCommitTimes(low, high uint64) []int64 {
+	times := make([]int64, 0, high-low)
+	for _, commit := range p.commits {
+		for ; low < min(high, commit.GetNextIndex()); low++ {
+			times = append(times, commit.CommitTime)
+		}
+	}
+	return times
+}
+
+func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	low, high := getRequestedRange(request, v.head)
+	collected, err := v.collectCommits(ctx, request.SessionId, low, high)
+	if err != nil {
+		return nil, err
+	}
+	if len(collected.commits) > 0 {
+		if err := v.checkCertainty(ctx, request.SessionId, low, collected.commits[0].Version); err != nil {
+			return nil, err
+		}
+	}
+	if err := v.reserveMemory(ctx, collected.size); err != nil {
+		return nil, err
+	}
+	high = min(high, collected.nextIndex)
+	response := &pb.ReadResponse{
+		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
+		Version: v.head.Version, RewriteVersion: max(v.head.RewriteVersion, v.manifest.HistoryVersion),
+	}
+	if request.WithCommitTimes {
+		response.CommitTimes = collected.getCommitTimes(low, high)
+	}
+	if request.AcceptsPayloads && collected.size >= minEncodedCommitSize*max(1, len(collected.commits)) {
+		response.Payloads, err = collected.getPayloads(low, high)
+		return response, err
+	}
+	response.Messages = make([][]byte, 0, high-low)
+	for _, commit := range collected.commits {
+		messages, err := commit.DecodeMessages()
+		if err != nil {
+			return nil, err
+		}
+		nextIndex := low + uint64(len(response.Messages))
+		response.Messages = append(response.Messages,
+			messages[nextIndex-commit.FirstIndex:min(high, commit.GetNextIndex())-commit.FirstIndex]...)
+	}
+	return response, nil
+}
+
+// collectCommits returns the commits of a prefix of the messages [low, high): first from the tree,
+// then from the log.
+func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low, high uint64) (*page, error) {
+	buffered, flushedHigh, err := v.appendBufferedCommits(make([]session.LiveCommit, 0, 16), sessionID, low, high)
+	if err != nil {
+		return nil, err
+	}
+	collected := &page{nextIndex: low}
+	if low < flushedHigh {
+		commits, err := v.tree.ReadCommits(ctx, sessionID, low, flushedHigh, pageSize)
+		if err != nil {
+			return nil, err
+		}
+		collected.commits = commits[:0] // Each commit replaces itself.
+		for _, commit := range commits {
+			commit.MessageCount = uint32(min(commit.GetNextIndex(), flushedHigh) - commit.FirstIndex)
+			if err := collected.addCommit(commit); err != nil || collected.size >= pageSize {
+				return collected, err
+			}
+		}
+		if len(commits) == 0 {
+			return nil, fmt.Errorf("the index has no commit for message %d", low)
+		}
+	}
+	if collected.nextIndex < flushedHigh {
+		return collected, nil
+	}
+	if err := v.reservePayloads(ctx, collected.size, buffered); err != nil {
+		return nil, err
+	}
+	collected.commits = slices.Grow(collected.commits, len(buffered))
+	for _, commit := range slices.Backward(buffered) {
+		if collected.size >= pageSize {
+			break
+		}
+		data, err := v.readPayload(commit.IndexedRecord)
+		if err == nil {
+			err = collected.addCommit(commit.WithPayload(data))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return collected, nil
+}
+
+// reservePayloads reserves a page of size bytes plus the unflushed commits that it may take. Their decoded size
+// is known only once they are loaded, and is reserved before they are decoded.
+func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []session.LiveCommit) error {
+	if v.isMemoryOnly {
+		return nil // Such a read copies no payload.
+	}
+	for _, commit := range slices.Backward(buffered) {
+		if size >= pageSize {
+			break
+		}
+		payloadSize, err := v.readPayloadSize(commit.IndexedRecord)
+		if err != nil {
+			return err
+		}
+		size += payloadSize + messageOverhead*int(commit.MessageCount)
+	}
+	return backend.ReserveLoadMemory(ctx, size, size)
+}
+
+// readPayloadSize returns the size of the result of readPayload, without reading a fragment.
+func (v *sessionView) readPayloadSize(r *session.IndexedRecord) (int, error) {
+	if r.Flags&session.IsFragmented == 0 {
+		return int(r.PayloadSize), nil
+	}
+	encodedList, err := v.log.ReadEntryData(r.EntryIndex, int(r.PayloadOffset), int(r.PayloadSize))
+	size, _ := binary.Uvarint(encodedList)
+	return int(size), err
+}
+
+// readPayload returns the payload of an unflushed commit.
+func (v *sessionView) readPayload(r *session.IndexedRecord) ([]byte, error) {
+	if v.isMemoryOnly {
+		return v.readPayloadFromMemory(r)
+	}
+	return logentry.ReadPayload(v.log, r.EntryIndex, r.PayloadOffset, r.PayloadSize, r.Flags&session.IsFragmented != 0)
+}
+
+func newNotFoundError(sessionID string) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "session %q does not exist", sessionID)
+}
+
+// copyMetadata returns nil for a head without metadata, as a decoded response has.
+func copyMetadata(head format.Head) []byte { return append([]byte(nil), head.Metadata...) }
