@@ -110,10 +110,6 @@ func (s *Snapshot) TryReadPage(ctx context.Context) *pb.ReadResponse {
 // merge has removed what the view refers to.
 func (s *Snapshot) ReadPage(ctx context.Context) (*pb.ReadResponse, error) {
 	node, view, sessionID := s.reader.node, &s.view, s.request.SessionId
-	if view.miss != nil {
-		view.tree.Release()
-		*view = sessionView{}
-	}
 	// damagedManifest is that of the previous attempt, if it could not read an object.
 	var damagedManifest *format.Manifest
 	for attemptCount := 1; ctx.Err() == nil || view.isTaken(); *view = (sessionView{}) {
