@@ -5,13 +5,14 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/node/buffer"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 var errIndexFull = &pb.Error{
-	Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: uint32(buffer.FixedRetryDelay.Milliseconds()),
+	Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: uint32(timeouts.BufferFullRetryDelay.Milliseconds()),
 	Message: "the index has reached its limit on a node of this partition, so new sessions, larger metadata and " +
 		"commits with the caller's own commit_id are refused; enlarge the disks or --index-limit, add nodes or " +
 		"delete sessions",
@@ -57,7 +58,7 @@ func getAdmissionSize(write *backend.Write) int64 {
 // admit returns buffer_full unless the buffer has space for write.
 func (w *writer) admit(write *backend.Write, sessionBytes int64, quorumLevel buffer.Level) *pb.Error {
 	if w.shard.host.IsStalled() && w.node.Log.GetUnsyncedBytes() > maxUnsyncedBytes {
-		return w.newBufferFullError(buffer.FixedRetryDelay)
+		return w.newBufferFullError(timeouts.BufferFullRetryDelay)
 	}
 	size := getAdmissionSize(write)
 	retryAfter, isAdmitted := w.node.Budget.Admit(w.shard.host.Now(), buffer.Request{

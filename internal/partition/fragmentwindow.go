@@ -3,16 +3,12 @@ package partition
 import (
 	"slices"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-const (
-	// The window holds between minWindowSize and maxWindowSize fragments.
-	minWindowSize, maxWindowSize = 2, 24
-	// minDelayTarget is the queueing delay that fragments may always cause.
-	minDelayTarget = time.Millisecond
-	// basePeriod is the time after which a minimum latency starts to expire.
-	basePeriod = 5 * time.Second
-)
+// The window holds between minWindowSize and maxWindowSize fragments.
+const minWindowSize, maxWindowSize = 2, 24
 
 // fragmentWindow bounds a partition's uncommitted fragments by the delay that they cause, as LEDBAT
 // (RFC 6817) does. It grows while a fragment commits within half as much again as the recent minimum,
@@ -51,7 +47,7 @@ func (w *fragmentWindow) completeFragment(index uint64, now time.Duration) {
 	}
 	latency := max(1, w.getOldestAge(now))
 	w.proposals = slices.Delete(w.proposals, 0, 1)
-	if now-w.periodStart > basePeriod || w.minLatencies[0] == 0 {
+	if now-w.periodStart > timeouts.FragmentLatencyPeriod || w.minLatencies[0] == 0 {
 		w.minLatencies, w.periodStart = [2]time.Duration{latency, w.minLatencies[0]}, now
 	}
 	w.minLatencies[0] = min(w.minLatencies[0], latency)
@@ -59,7 +55,7 @@ func (w *fragmentWindow) completeFragment(index uint64, now time.Duration) {
 	if w.minLatencies[1] != 0 {
 		base = min(base, w.minLatencies[1])
 	}
-	if latency-base <= max(minDelayTarget, base/2) {
+	if latency-base <= max(timeouts.FragmentQueueDelay, base/2) {
 		w.extraSize = min(w.extraSize+0.25, maxWindowSize-minWindowSize)
 	} else {
 		w.extraSize = max(w.extraSize-0.5, 0)

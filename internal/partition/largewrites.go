@@ -5,17 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	// delayPerByte orders the waiting large writes: one of 16 MiB lets smaller ones go first for 1 s.
-	delayPerByte = 60 * time.Nanosecond
-)
+// delayPerByte orders the waiting large writes: one of 16 MiB lets smaller ones go first for 1 s.
+const delayPerByte = 60 * time.Nanosecond
 
 // largeWrite is a write whose payload exceeds the fragment size.
 type largeWrite struct {
@@ -118,7 +115,7 @@ func (p *partition) advanceLargeWrites() bool {
 		return false
 	case !w.hasSpaceForFragments():
 		// Fragments that cannot commit would block the entries that release space.
-		w.refuseLargeWrites(w.newBufferFullError(buffer.FixedRetryDelay))
+		w.refuseLargeWrites(w.newBufferFullError(timeouts.BufferFullRetryDelay))
 		return false
 	case !p.state.Group.CanPropose() || l.current == nil && p.flushes.NeedsSeal():
 		return false

@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/read"
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -91,7 +92,7 @@ func (m *Manager) setSummary(shardIndex int, now time.Duration, own summary) {
 	}
 	budget := m.node.Budget
 	// The replay after a start would look like growth.
-	budget.UpdateForecast(now, total.hasBacklog && now-m.node.StartedAt > forecastStartDelay)
+	budget.UpdateForecast(now, total.hasBacklog && now-m.node.StartedAt > timeouts.ForecastStartDelay)
 	m.metrics.updateGauges(total, budget)
 	m.node.IsFlushLate.Store(budget.GetUsage().BacklogFill > buffer.MinLateFill || total.needsBandwidth)
 }
@@ -109,5 +110,3 @@ func (m *Manager) removeUnusedFiles(now time.Duration) {
 		m.node.StartTask(m.node.Trees.RemoveUnused)
 	}
 }
-
-const forecastStartDelay = 20 * time.Second

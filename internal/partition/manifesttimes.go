@@ -9,13 +9,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/qcommit/qcommit/internal/platform/bootclock"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 const (
 	// manifestTimesKey is log metadata with one little-endian manifestTime per replica. Its suffix is the version.
-	manifestTimesKey      = "manifest-times/2"
-	manifestTimesInterval = time.Second
+	manifestTimesKey = "manifest-times/2"
 	// manifestTime.MinAge advances manifestAgeStepCount times per getRetentionRetryDelay.
 	manifestAgeStepCount = 4
 )
@@ -71,7 +71,7 @@ func (s *Shard) saveManifestTimes() {
 		s.node.Budget.GetUsage().WritableBytes <= 0 || options.Settings.Get().Retention == 0 {
 		return
 	}
-	s.nextManifestTimesAt = s.host.Now() + manifestTimesInterval
+	s.nextManifestTimesAt = s.host.Now() + timeouts.ManifestTimesInterval
 	roundedTime := options.Runtime.Elapsed().Truncate(s.node.GetRetentionRetryDelay() / manifestAgeStepCount)
 	var times []manifestTime
 	for _, p := range s.partitions {

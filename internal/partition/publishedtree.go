@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/flush"
@@ -15,11 +14,8 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-const (
-	// A replica that serves downloads index files at downloadRate, for at most maxPacedDownloadTime.
-	downloadRate         = 16 << 20
-	maxPacedDownloadTime = 2 * time.Second
-)
+// A replica that serves downloads index files at downloadRate, for at most timeouts.PacedDownload.
+const downloadRate = 16 << 20
 
 // openPublishedTree fetches the index files of the published manifest in the background.
 func (p *partition) openPublishedTree() {
@@ -118,7 +114,7 @@ func (p *partition) replaceTree(replacement *tree.Tree) {
 
 // newDownloadSchedule paces the download of index files only if the replica is ready and not behind.
 func (p *partition) newDownloadSchedule() *pacing.Schedule {
-	deadline := p.shard.host.Now() + min(maxPacedDownloadTime, p.shard.node.GetFlushInterval()/4)
+	deadline := p.shard.host.Now() + min(timeouts.PacedDownload, p.shard.node.GetFlushInterval()/4)
 	schedule := pacing.NewSchedule(p.shard.node.Runtime, downloadRate, deadline)
 	if p.state.Tree == nil || p.shard.node.NeedsFullSpeed() || len(p.state.Memtables) > flush.MaxUploadCount {
 		schedule.RemoveLimit()

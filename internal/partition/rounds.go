@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/median"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // journal/data-plane.md and journal/saturated-nodes.md have the measurements behind these values.
-const (
-	// roundShare is the interval between rounds as a share of the median replication latency.
-	roundShare       = 0.4
-	maxRoundInterval = 6 * time.Millisecond
-	rateWindow       = 50 * time.Millisecond
-)
+// roundShare is the interval between rounds as a share of the median replication latency.
+const roundShare = 0.4
 
 // roundPacer bounds a node's packets. A round costs the same packets and syncs however many commits it
 // has, so a busy node starts only a few per replication latency. A saturated node has a higher latency, and so
@@ -31,8 +28,8 @@ type roundPacer struct {
 func (s *Shard) GetRoundInterval() time.Duration { return time.Duration(s.pacer.interval.Load()) }
 
 func (r *roundPacer) addSubmissions(now time.Duration, count int) {
-	if elapsed := now - r.windowStart; elapsed >= rateWindow {
-		interval := min(time.Duration(roundShare*float64(r.latency.Get())), maxRoundInterval)
+	if elapsed := now - r.windowStart; elapsed >= timeouts.SubmissionRateWindow {
+		interval := min(time.Duration(roundShare*float64(r.latency.Get())), timeouts.MaxRoundInterval)
 		if time.Duration(r.submissionCount)*interval < elapsed {
 			interval = 0 // Submissions are further apart than that, so waiting would rarely save a round.
 		}

@@ -10,11 +10,9 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// FixedRetryDelay is the retry delay of a refusal that does not follow from a rate.
-const FixedRetryDelay = time.Second
 
 // Options configure a Budget.
 type Options struct {
@@ -164,7 +162,7 @@ func (b *Budget) Update(now time.Duration, ledShare float64) (isThrottling bool)
 func (b *Budget) Admit(now time.Duration, request Request) (retryAfter time.Duration, isAdmitted bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	retryAfter = FixedRetryDelay
+	retryAfter = timeouts.BufferFullRetryDelay
 	switch {
 	case request.IsDelete:
 		isAdmitted = !b.usage.ExceedsFill(maxDeleteFill) && !request.Quorum.ExceedsFill(maxDeleteFill)

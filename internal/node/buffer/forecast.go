@@ -4,13 +4,12 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // The forecast uses the growth of the buffer over the last forecastSampleCount samples.
-const (
-	forecastInterval    = 2 * time.Second
-	forecastSampleCount = 16
-)
+const forecastSampleCount = 16
 
 type bufferSample struct {
 	time                         time.Duration
@@ -29,7 +28,7 @@ func (f *bufferForecast) addSample(sample bufferSample, hasBacklog bool) {
 	switch {
 	case !hasBacklog:
 		f.samples = f.samples[:0]
-	case len(f.samples) == 0 || sample.time-f.samples[len(f.samples)-1].time >= forecastInterval:
+	case len(f.samples) == 0 || sample.time-f.samples[len(f.samples)-1].time >= timeouts.ForecastInterval:
 		f.samples = append(slices.Delete(f.samples, 0, len(f.samples)/forecastSampleCount), sample)
 		if sample.bufferedBytes <= f.samples[0].bufferedBytes {
 			f.lowest = sample

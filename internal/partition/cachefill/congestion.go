@@ -3,16 +3,13 @@ package cachefill
 import (
 	"math"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // journal/saturated-nodes.md has the measurements behind these values.
-const (
-	// A node is congested if replication takes congestionFactor times its recent mean for longer than maxBurstDuration.
-	congestionFactor = 2
-	maxBurstDuration = 500 * time.Millisecond
-	// congestionMemory is the time constant of that mean, and the time for which a congestion counts after its end.
-	congestionMemory = 12 * time.Second
-)
+// A node is congested if replication takes congestionFactor times its recent mean for longer than timeouts.LatencyBurst.
+const congestionFactor = 2
 
 // congestion detects that a node has no spare capacity, as after a failover at peak load. A lasting latency becomes
 // the new mean, so every congestion ends. The zero value is valid.
@@ -34,7 +31,7 @@ func (c *congestion) finishWindow(now time.Duration) {
 	var seconds float64
 	if c.sampleCount > 0 {
 		seconds = c.sampleSum.Seconds() / float64(c.sampleCount)
-		weight := 1 - math.Exp(-(now-c.windowStart).Seconds()/congestionMemory.Seconds())
+		weight := 1 - math.Exp(-(now-c.windowStart).Seconds()/timeouts.CongestionMemory.Seconds())
 		if c.meanSeconds == 0 {
 			weight = 1
 		}
@@ -43,8 +40,8 @@ func (c *congestion) finishWindow(now time.Duration) {
 	c.sampleSum, c.sampleCount, c.windowStart = 0, 0, now
 	if seconds <= congestionFactor*c.meanSeconds {
 		c.lastNormalTime = now
-	} else if now-c.lastNormalTime >= maxBurstDuration {
-		c.endTime = now + congestionMemory
+	} else if now-c.lastNormalTime >= timeouts.LatencyBurst {
+		c.endTime = now + timeouts.CongestionMemory
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
@@ -94,9 +95,7 @@ func (q *cacheFillQueue) cancelTasks() {
 // getCacheFillTimeout bounds the time for which fills delay the next tree. Until then the log keeps removed
 // messages, and the memtables that accumulate meanwhile would make each fill longer than the one before.
 func (s *Scheduler) getCacheFillTimeout() time.Duration {
-	// The objects of the previous tree are collected this long after their replacement, at the earliest.
-	const maxTimeout = 5 * time.Second
-	return min(maxTimeout, s.node.Settings.Get().GetEraseSchedule().MaxPause)
+	return min(timeouts.CacheFill, s.node.Settings.Get().GetEraseSchedule().MaxPause)
 }
 
 // StartEarlyFill copies a memtable while the leader uploads it, so that its entries leave memory early.

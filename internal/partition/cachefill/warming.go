@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
-
-// warmingRetryDelay follows a failed step.
-const warmingRetryDelay = 2 * time.Second
 
 // cacheWarming is a replica's progress in downloading what it could not copy from its log to the disk cache.
 type cacheWarming struct {
@@ -90,7 +88,7 @@ func (r *Replica) finishWarmingStep(manifest *format.Manifest, pass tree.Warming
 	}
 	switch {
 	case err != nil:
-		w.dueAt += warmingRetryDelay
+		w.dueAt += timeouts.WarmingRetryDelay
 	case pass.IsFinished:
 		w.pass = nil
 	default:

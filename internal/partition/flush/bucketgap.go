@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -34,7 +35,7 @@ func (s *Service) compareWithBucket(ctx context.Context, lineage bucket.Lineage,
 	// A check makes one call per ancestor of the range. If it started again after each failure, it would
 	// rarely finish on a store that fails often.
 	store := &bucket.RetryingStore{
-		Store: s.node.Store, Runtime: s.node.Runtime, Timeout: firstCheckTimeout, OnOutage: func(error) {},
+		Store: s.node.Store, Runtime: s.node.Runtime, Timeout: timeouts.BucketCheck, OnOutage: func(error) {},
 	}
 	var gap string
 	stored, err := bucket.LoadManifestsSince(ctx, store, lineage[0])

@@ -163,7 +163,7 @@ func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID, c
 // retryBucketCheck repeats a failed check, because an error makes the caller repeat its upload or merge.
 func (s *Service) retryBucketCheck(ctx context.Context, check func() (bool, error)) (bool, error) {
 	runtime := s.node.Runtime
-	deadline := runtime.Elapsed() + firstCheckTimeout
+	deadline := runtime.Elapsed() + timeouts.BucketCheck
 	for {
 		isStored, err := check()
 		if err == nil || runtime.Elapsed() >= deadline || sched.Sleep(ctx, runtime, timeouts.StoreRetryDelay) != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 func TestOversizedEditFailsItsJobWithoutAProposal(t *testing.T) {
@@ -83,7 +84,7 @@ func TestSplitWaitsForTheCollectionOfAncestorsUpToItsLimit(t *testing.T) {
 	for _, test := range []struct {
 		requestAge                      time.Duration
 		hasCollectedAncestors, expected bool
-	}{{0, true, false}, {0, false, true}, {maxSplitDelay, false, false}} {
+	}{{0, true, false}, {0, false, true}, {timeouts.SplitDelay, false, false}} {
 		s := &splitter{
 			flushTerm: term,
 			startedAt: now - 24*time.Hour, firstRequestAt: now - test.requestAge,

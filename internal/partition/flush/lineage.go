@@ -13,15 +13,6 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-const (
-	// firstCheckTimeout is how long a started replica waits for the bucket before it serves without it.
-	// journal/lineage.md has the trade-off.
-	firstCheckTimeout = 3 * time.Second
-	// checkInterval is the period of an idle leader's checks, and mismatchInterval follows a mismatch.
-	checkInterval    = time.Minute
-	mismatchInterval = 5 * time.Second
-)
-
 var errUnconfirmedPublication = errors.New("the newest manifest in the bucket is not the partition's")
 
 // lineageState compares a replica's log with the bucket. Raft orders the history only while a majority
@@ -87,7 +78,7 @@ func (r *Replica) hasComparedWithBucket() bool {
 }
 
 func (r *Replica) hasFirstCheckTimedOut() bool {
-	return r.lineage.lastNumber != 0 && r.state.Host.Now()-r.lineage.firstCheckAt >= firstCheckTimeout
+	return r.lineage.lastNumber != 0 && r.state.Host.Now()-r.lineage.firstCheckAt >= timeouts.BucketCheck
 }
 
 // AwaitsStore reports whether only the store or an operator can let the replica serve.
@@ -125,7 +116,7 @@ func (l *leaderLineage) takePublicationCheck() bool {
 
 // isFlushConfirmed reports whether the bucket still has what was published, or does not answer.
 func (l *leaderLineage) isFlushConfirmed(waiter flushWaiter, now time.Duration) bool {
-	isStoreSilent := l.storeError != "" || now-waiter.requestedAt >= firstCheckTimeout
+	isStoreSilent := l.storeError != "" || now-waiter.requestedAt >= timeouts.BucketCheck
 	return !l.needsRepublication && l.bucketGap == "" && (l.checks.passedNumber >= waiter.checkNumber || isStoreSilent)
 }
 
@@ -161,7 +152,7 @@ func (r *Replica) advanceLineage() {
 	r.observePublication()
 	r.dropMatchedManifests()
 	isRequested := s.passedNumber < s.requestedNumber
-	isDue := !s.hasAnswer || r.flusher != nil && (isRequested || now-s.lastCheckAt >= checkInterval)
+	isDue := !s.hasAnswer || r.flusher != nil && (isRequested || now-s.lastCheckAt >= timeouts.BucketCheckInterval)
 	if isDue && !s.isChecking && now >= s.retryAt {
 		r.startCheck()
 	}
@@ -217,7 +208,7 @@ func (r *Replica) finishCheck(result checkResult) {
 		}
 		r.dropMatchedManifests()
 		if s.unmatched != nil || result.gap != "" {
-			s.passedNumber, s.retryAt = 0, now+mismatchInterval
+			s.passedNumber, s.retryAt = 0, now+timeouts.BucketMismatchInterval
 		}
 	}
 	if f := r.flusher; f != nil && s.lastNumber >= f.lineage.firstNumber {

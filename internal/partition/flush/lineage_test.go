@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // passCheck starts a check and lets it pass.
@@ -40,8 +41,8 @@ func TestFlushRequestWaitsForThePublicationAndItsCheck(t *testing.T) {
 	}{
 		"confirmed":        {flushedIndex: 10, passedNumber: 2, isReleased: true},
 		"unpublished":      {flushedIndex: 9, passedNumber: 2, now: time.Hour},
-		"unchecked":        {flushedIndex: 10, passedNumber: 1, now: firstCheckTimeout - 1},
-		"silent store":     {flushedIndex: 10, now: firstCheckTimeout, isReleased: true},
+		"unchecked":        {flushedIndex: 10, passedNumber: 1, now: timeouts.BucketCheck - 1},
+		"silent store":     {flushedIndex: 10, now: timeouts.BucketCheck, isReleased: true},
 		"failing store":    {flushedIndex: 10, lineage: leaderLineage{storeError: "down"}, isReleased: true},
 		"missing manifest": {flushedIndex: 10, passedNumber: 2, lineage: leaderLineage{needsRepublication: true}},
 		"old bucket":       {flushedIndex: 10, now: time.Hour, lineage: leaderLineage{bucketGap: "missing object"}},

@@ -4,19 +4,17 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
 )
 
-const (
-	// A flush is spread over flushDutyCycle of the time in which its memtable filled, up to maxPacedFlushTime.
-	flushDutyCycle    = 0.6
-	maxPacedFlushTime = 4 * time.Second
-)
+// A flush is spread over flushDutyCycle of the time in which its memtable filled, up to timeouts.PacedFlush.
+const flushDutyCycle = 0.6
 
 // newFlushSchedule returns the schedule for a sealed memtable. Its deadline counts from the seal, so a flush
 // that waited for others or is retried catches up at full speed.
 func (s *Service) newFlushSchedule(table *session.Memtable) *pacing.Schedule {
-	period := min(table.SealedAt-table.FirstWriteAt, maxPacedFlushTime, s.node.GetFlushInterval()/2)
+	period := min(table.SealedAt-table.FirstWriteAt, timeouts.PacedFlush, s.node.GetFlushInterval()/2)
 	rate := float64(table.Size) / (flushDutyCycle * max(period, time.Millisecond).Seconds())
 	return pacing.NewSchedule(s.node.Runtime, rate, table.SealedAt+period)
 }

@@ -1,8 +1,12 @@
 package flush
 
-import "time"
+import (
+	"time"
 
-// publicationRepair schedules scrub.Node.RepairPublication for one flusher. It runs once per checkInterval, because the
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
+)
+
+// publicationRepair schedules scrub.Node.RepairPublication for one flusher. It runs once per timeouts.BucketCheckInterval, because the
 // flushes of other nodes can require this partition's last publication, and sooner if a local flush has
 // missed it.
 type publicationRepair struct {
@@ -16,7 +20,7 @@ func (r *publicationRepair) startIfDue(term *flushTerm, checkedAt time.Duration)
 	if r.isRunning || checkedAt < r.dueAt || current == nil {
 		return
 	}
-	r.isRunning, r.dueAt = true, checkedAt+checkInterval
+	r.isRunning, r.dueAt = true, checkedAt+timeouts.BucketCheckInterval
 	current.Retain()
 	term.node.StartTask(func() {
 		err := term.service.maintainerOptions.Scrub.RepairPublication(term.ctx, current)

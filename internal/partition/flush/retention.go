@@ -8,16 +8,13 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-const (
-	// retentionBatchSize deletes are submitted every retentionBatchInterval.
-	retentionBatchSize     = 256
-	retentionBatchInterval = 50 * time.Millisecond
-	maxRetentionInterval   = time.Hour
-)
+// retentionBatchSize deletes are submitted every timeouts.RetentionBatchInterval.
+const retentionBatchSize = 256
 
 // retentionState says when the retention scan continues, and after which session.
 type retentionState struct {
@@ -28,12 +25,12 @@ type retentionState struct {
 // enforceRetention deletes flushed sessions that have been idle for settings.Retention. Each delete
 // expects the flushed version, so it fails if the session has changed since.
 func (t *maintenance) enforceRetention(ctx context.Context, settings clustersettings.Values) {
-	scanInterval := min(settings.Retention/4, maxRetentionInterval)
+	scanInterval := min(settings.Retention/4, timeouts.MaxRetentionInterval)
 	for {
 		state := *t.owner.retention.Load()
 		// state.dueAt may have been computed for a longer retention.
 		delay := min(state.dueAt-t.node.Runtime.Elapsed(), scanInterval)
-		if sched.Sleep(ctx, t.node.Runtime, max(retentionBatchInterval, delay)) != nil {
+		if sched.Sleep(ctx, t.node.Runtime, max(timeouts.RetentionBatchInterval, delay)) != nil {
 			return
 		}
 		lastID, hasMore, err := t.deleteIdleSessions(ctx, settings, state.afterID)

@@ -6,12 +6,10 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
-
-// maxSplitDelay bounds the wait of a requested split for an erasure, and that of a seal for the split.
-const maxSplitDelay = time.Minute
 
 // A split flushes again, up to maxSplitRetryCount times, while it would copy more than maxSplitCopySize.
 // Each flush is shorter than the one before.
@@ -40,7 +38,7 @@ func (s *splitter) getSealDelay() time.Duration {
 	if s.requestedAt == 0 || s.state.GetMemtableCount() == 1 {
 		return 0
 	}
-	return maxSplitDelay
+	return timeouts.SplitDelay
 }
 
 // proposeSplit waits for the end of a flush, because every replica copies the unflushed log.
@@ -81,8 +79,8 @@ func (s *splitter) shouldFlushAgain(active *session.Memtable) bool {
 // its deadline. That may also be an erasure of another partition, in the objects of a common ancestor.
 func (s *splitter) shouldDelaySplit() bool {
 	schedule, now := s.node.Settings.Get().GetEraseSchedule(), s.host.Now()
-	if delay := now - s.firstRequestAt; delay >= min(maxSplitDelay, schedule.GetCollectionStart()) {
-		return delay < min(maxSplitDelay, schedule.Deadline) && s.awaitsErasureRound(schedule.BatchStage)
+	if delay := now - s.firstRequestAt; delay >= min(timeouts.SplitDelay, schedule.GetCollectionStart()) {
+		return delay < min(timeouts.SplitDelay, schedule.Deadline) && s.awaitsErasureRound(schedule.BatchStage)
 	}
 	removalTime := format.GetOldestPendingErasure(s.state.Manifest)
 	if removalTime != 0 && s.node.Runtime.Now().Sub(time.UnixMicro(removalTime)) > schedule.BatchStage {

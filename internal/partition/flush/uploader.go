@@ -96,7 +96,7 @@ func (u *uploader) runUpload(
 			return
 		}
 		schedule := target.schedule
-		if isRetry || table.IsSpilled || u.node.Runtime.Elapsed() > table.SealedAt+maxPacedFlushTime {
+		if isRetry || table.IsSpilled || u.node.Runtime.Elapsed() > table.SealedAt+timeouts.PacedFlush {
 			schedule = u.waitForLateFlush(target, table.Size)
 		} else {
 			u.node.Scheduler.ChargeWork(pacing.Flush, table.Size)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -27,8 +26,6 @@ const (
 	minEncodedCommitSize = 128
 	// maxReadAttempts bounds the restarts of a read whose snapshot was released or collected.
 	maxReadAttempts = 8
-	// staleTreePollInterval separates the restarts of a read that waits for the next tree, until its timeout.
-	staleTreePollInterval = 100 * time.Millisecond
 )
 
 // isSnapshotReleased reports whether a flush or a merge has removed local data that a read needed.

@@ -135,7 +135,7 @@ func (s *Snapshot) ReadPage(ctx context.Context) (*pb.ReadResponse, error) {
 		case tree.IsObjectDamage(err) && view.tree.Manifest() == damagedManifest:
 			// A committed edit has replaced runs of this tree, and the next tree is not open yet. A previous leader
 			// or the other half of a split collects objects without waiting for that.
-			_ = sched.Sleep(ctx, node.Runtime, staleTreePollInterval)
+			_ = sched.Sleep(ctx, node.Runtime, timeouts.StaleTreePollInterval)
 		case (isSnapshotReleased(err) || tree.IsObjectDamage(err)) && attemptCount < maxReadAttempts:
 			damagedManifest = nil
 			if tree.IsObjectDamage(err) {

@@ -15,6 +15,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/bootclock"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -124,5 +125,5 @@ func (n *Node) NeedsFullSpeed() bool {
 
 // GetRetentionRetryDelay also precedes the first retention scan of a replica.
 func (n *Node) GetRetentionRetryDelay() time.Duration {
-	return min(n.Settings.Get().Retention/4, time.Minute)
+	return min(n.Settings.Get().Retention/4, timeouts.MaxRetentionRetryDelay)
 }

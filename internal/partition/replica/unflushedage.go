@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -43,11 +44,8 @@ func (s *State) findOldestUnpublished() (oldest writeTimes, exists bool) {
 	return writeTimes{}, false
 }
 
-// lateFlushDelay is the time after the flush interval at which a flush is late, so that compactions yield.
-const lateFlushDelay = 5 * time.Second
-
 func (s *State) HasLateWrite() bool {
-	return s.getOldestUnflushedAge() > s.Node.GetFlushInterval()+lateFlushDelay
+	return s.getOldestUnflushedAge() > s.Node.GetFlushInterval()+timeouts.LateFlush
 }
 
 // HasUnpublishedWrite reports whether the replica has applied a write that is not published.

@@ -15,6 +15,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -25,8 +26,6 @@ const (
 	spillRate = 32 << 20
 	// A merge runs at mergeRatePerTable for each table of its replica, so merges speed up when they fall behind.
 	mergeRatePerTable = 8 << 20
-	// tableRetryDelay follows a failed write or removal of a table.
-	tableRetryDelay = 500 * time.Millisecond
 )
 
 // tableJob is one of a node's two tasks that write tables.
@@ -194,7 +193,7 @@ func (s *Spiller) startTableJob(
 				}
 			case ctx.Err() == nil && !errors.Is(err, tree.ErrIndexClosed) && !errors.Is(err, raft.ErrCompacted):
 				state.Logger.Warn("cannot write a backlog table; retrying", "error", err)
-				job.retryAt = s.host.Now() + tableRetryDelay
+				job.retryAt = s.host.Now() + timeouts.SpillRetryDelay
 			}
 			s.Advance()
 			state.Group.Wake()
@@ -211,7 +210,7 @@ func (s *Spiller) removeTables(tables ...*backlog.Table) {
 		for len(tables) > 0 {
 			if s.node.Backlog.RemoveTable(tables[0]) == nil {
 				tables = tables[1:]
-			} else if sched.Sleep(s.node.Context, s.node.Runtime, tableRetryDelay) != nil {
+			} else if sched.Sleep(s.node.Context, s.node.Runtime, timeouts.SpillRetryDelay) != nil {
 				return
 			}
 		}

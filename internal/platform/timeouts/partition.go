@@ -2,7 +2,73 @@ package timeouts
 
 import "time"
 
+// The flush, and the comparison of a log with the bucket.
 const (
+	// StoreRetryDelay follows a failed upload, publication or download.
 	StoreRetryDelay = 250 * time.Millisecond
+	// PacedFlush is the longest time over which a flush is spread.
+	PacedFlush = 4 * time.Second
+	// PacedDownload is the same for a replica's download of the next index files.
+	PacedDownload = 2 * time.Second
+	// LateFlush is the time after the flush interval at which a flush is late, so that compactions yield.
+	LateFlush = 5 * time.Second
+	// SplitDelay bounds the wait of a requested split for an erasure, and that of a seal for the split.
+	SplitDelay = time.Minute
+	// BucketCheck is how long a started replica or a flush request waits for the bucket before it proceeds
+	// without it. journal/lineage.md has the trade-off.
+	BucketCheck = 3 * time.Second
+	// BucketCheckInterval is the period of an idle leader's checks.
+	BucketCheckInterval = time.Minute
+	// BucketMismatchInterval follows a check that has found a mismatch.
+	BucketMismatchInterval = 5 * time.Second
+)
+
+// Reads, the disk cache and spills.
+const (
+	// ReadRetryDelay is added to the delay of each restart of a read whose data a flush or a merge has moved.
 	ReadRetryDelay = 20 * time.Millisecond
+	// StaleTreePollInterval separates the restarts of a read that waits for the next tree.
+	StaleTreePollInterval = 100 * time.Millisecond
+	// CacheFill bounds the wait of a release for the copy to the disk cache. The objects of the previous tree are
+	// collected this long after their replacement, at the earliest.
+	CacheFill = 5 * time.Second
+	// WarmingRetryDelay follows a failed download for the disk cache.
+	WarmingRetryDelay = 2 * time.Second
+	// LatencyBurst is the longest time of slow replication that is no congestion. See journal/saturated-nodes.md.
+	LatencyBurst = 500 * time.Millisecond
+	// CongestionMemory is the time constant of the mean latency, and the time for which a congestion counts after
+	// its end.
+	CongestionMemory = 12 * time.Second
+	// SpillRetryDelay follows a failed write or removal of a spilled table.
+	SpillRetryDelay = 500 * time.Millisecond
+	// BufferFullRetryDelay is the retry delay of a buffer_full that does not follow from a rate.
+	BufferFullRetryDelay = time.Second
+	// ForecastInterval separates the samples of the buffer's growth.
+	ForecastInterval = 2 * time.Second
+	// ForecastStartDelay precedes the first of them.
+	ForecastStartDelay = 20 * time.Second
+)
+
+// Rounds of replication and fragments. journal/data-plane.md and journal/isolation.md have the measurements.
+const (
+	// MaxRoundInterval bounds the time for which a busy node collects submissions.
+	MaxRoundInterval = 6 * time.Millisecond
+	// SubmissionRateWindow is the time over which it measures their rate.
+	SubmissionRateWindow = 50 * time.Millisecond
+	// FragmentQueueDelay is the queueing delay that fragments may always cause.
+	FragmentQueueDelay = time.Millisecond
+	// FragmentLatencyPeriod is the time after which the minimum latency of fragments starts to expire.
+	FragmentLatencyPeriod = 5 * time.Second
+)
+
+// The retention.
+const (
+	// RetentionBatchInterval separates the batches of deletes of one scan.
+	RetentionBatchInterval = 50 * time.Millisecond
+	// MaxRetentionInterval bounds the time between two scans.
+	MaxRetentionInterval = time.Hour
+	// MaxRetentionRetryDelay bounds the time before a replica's first scan, and that after a failed one.
+	MaxRetentionRetryDelay = time.Minute
+	// ManifestTimesInterval is the least time between two records of the ages of the manifests.
+	ManifestTimesInterval = time.Second
 )
