@@ -89,7 +89,7 @@ func (n *Node) eraseDisk() error {
 	}
 	return n.waitUntil(func() bool {
 		n.trees.RemoveUnused()
-		return n.trees.IsEmpty() && n.backlog.IsEmpty() && n.cache.IsEmpty() && n.diskCache.IsEmpty() &&
+		return n.trees.IsEmpty() && n.spillTables.IsEmpty() && n.cache.IsEmpty() && n.diskCache.IsEmpty() &&
 			(n.config.HasPendingOverwrites == nil || !n.config.HasPendingOverwrites())
 	})
 }

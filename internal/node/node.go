@@ -26,10 +26,10 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -59,7 +59,7 @@ type Node struct {
 	diskCache      *commitcache.Cache
 	scheduler      *pacing.Scheduler
 	trees          *tree.IndexStore
-	backlog        *backlog.TableStore
+	spillTables    *spillindex.TableStore
 	host           *replication.Host
 	formats        *clusterformat.Gate
 	partitions     *partition.Manager
@@ -182,15 +182,15 @@ func (n *Node) open() (err error) {
 // openReplicas creates what runs on the event loop.
 func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	c := n.config
-	var backlogTables []*backlog.Table
-	n.backlog, backlogTables, err = backlog.Open(backlog.Options{
+	var storedTables []*spillindex.Table
+	n.spillTables, storedTables, err = spillindex.Open(spillindex.Options{
 		Runtime: c.Runtime, FS: c.FS, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer, OnFailure: n.fail,
 	})
 	if err != nil {
 		return err
 	}
 	n.partitions = partition.NewManager(n.ctx, partition.Options{
-		Backlog: n.backlog, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
+		SpillTables: n.spillTables, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
 		Runtime: c.Runtime, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger,
 		Registerer: c.Registerer, Tasks: n.tasks, BootClock: c.BootClock, Verifier: n.verifier,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
@@ -201,7 +201,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		FragmentSize: c.FragmentSize, Formats: n.formats, PinLimit: c.MemoryCacheSize / 7 * 4,
 	})
-	n.partitionShard = n.partitions.NewShard(n.host, backlogTables)
+	n.partitionShard = n.partitions.NewShard(n.host, storedTables)
 	partitions := agentPartitions{n.partitions, n.partitions.GetFlushService(), n.partitionShard}
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, ReadCachedCommits: n.diskCache.ReadForPeer, MeasureCPU: c.MeasureCPU,

@@ -19,7 +19,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -46,7 +46,7 @@ type Shard struct {
 }
 
 // NewShard returns a Shard for the event loop of host. It deletes those of tables that none of its replicas adopts.
-func (m *Manager) NewShard(host *replication.Host, tables []*backlog.Table) *Shard {
+func (m *Manager) NewShard(host *replication.Host, tables []*spillindex.Table) *Shard {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s := &Shard{manager: m, node: m.node, host: host, index: len(m.summaries)}

@@ -36,7 +36,7 @@ func isBacklogTable(name string) bool { return strings.HasPrefix(name, "backlog/
 func (m *machine) damageBacklogTables() {
 	for _, name := range m.disk.ListFiles() {
 		if isBacklogTable(name) && m.disk.FlipBit(name, 8*20) == nil {
-			m.sim.countEvent("damaged backlog table")
+			m.sim.countEvent("damaged spill table")
 		}
 	}
 }
@@ -44,7 +44,7 @@ func (m *machine) damageBacklogTables() {
 // Rename counts the completed files of a backlog.
 func (f slowReadFS) Rename(oldName, newName string) error {
 	if isBacklogTable(newName) {
-		f.machine.sim.countEvent("backlog table")
+		f.machine.sim.countEvent("spill table")
 	} else if strings.HasSuffix(newName, ".archive") {
 		f.machine.sim.countEvent("archive file")
 	}

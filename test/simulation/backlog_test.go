@@ -56,7 +56,7 @@ func TestWorkloadContinuesThroughOutageRestartAndDrain(t *testing.T) {
 		s.resumeWithoutStore()
 		s.readAllSessions()
 		s.runWorkloadFor(5 * time.Second)
-		if s.eventCounts["backlog table"] == 0 || s.eventCounts["archive file"] == 0 {
+		if s.eventCounts["spill table"] == 0 || s.eventCounts["archive file"] == 0 {
 			s.fail("the events %v lack a table or an archive", s.eventCounts)
 		}
 		s.store.outageCount--

@@ -45,7 +45,7 @@ func TestExtensionsSurviveSpillRestartSplitMergeAndRestore(t *testing.T) {
 			s.requireWrite(s.newExtensionWrite(index, firstTestTag, fmt.Sprint("first", index)))
 		}
 		s.spillEarlierWrites()
-		if s.eventCounts["backlog table"] == 0 {
+		if s.eventCounts["spill table"] == 0 {
 			s.fail("no memtable was spilled")
 		}
 		s.loseAllPower()

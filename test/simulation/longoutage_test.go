@@ -144,7 +144,7 @@ func (l *outageLoad) checkResources(t *testing.T) {
 }
 
 func (l *outageLoad) restartAllNodes(t *testing.T) {
-	startTime, tableCount := l.scheduler.Elapsed(), l.eventCounts["backlog table"]
+	startTime, tableCount := l.scheduler.Elapsed(), l.eventCounts["spill table"]
 	for _, m := range l.machines {
 		m.readLatency = 100 * time.Microsecond
 		m.holdDown(true)()
@@ -153,7 +153,7 @@ func (l *outageLoad) restartAllNodes(t *testing.T) {
 	l.waitUntil("the readiness of all nodes", l.checkReadiness)
 	t.Logf("ready %v after a power loss of all nodes", (l.scheduler.Elapsed() - startTime).Round(time.Millisecond))
 	l.sleep(30 * time.Second) // The leaderships move to their targets.
-	if count := l.eventCounts["backlog table"] - tableCount; count > 4*replicaCount*l.settings.partitionCount {
+	if count := l.eventCounts["spill table"] - tableCount; count > 4*replicaCount*l.settings.partitionCount {
 		l.fail("the nodes have written %d tables after the restart, so they have replayed their backlogs", count)
 	}
 }

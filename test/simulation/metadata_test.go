@@ -67,7 +67,7 @@ func TestMetadataIsReadFromSpilledMemtables(t *testing.T) {
 				s.requireMetadataOf(rename)
 			}
 		}
-		if s.eventCounts["backlog table"] == 0 {
+		if s.eventCounts["spill table"] == 0 {
 			s.fail("no memtable was spilled")
 		}
 		s.store.outageCount--

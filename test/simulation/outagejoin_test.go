@@ -10,7 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 )
 
-// startOutageWithBacklog leaves commits in the bucket, in backlog tables and in memtables.
+// startOutageWithBacklog leaves commits in the bucket, in spill tables and in memtables.
 func (s *scenario) startOutageWithBacklog() {
 	s.spillEarlierWrites()
 	s.requireFlush()

@@ -15,8 +15,8 @@ import (
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 )
 
 // extractionBatchSize is the size of the entries that an extraction reads at once.
@@ -136,7 +136,7 @@ type Session struct {
 	// firstDeleteVersion is the version of the oldest delete among writes, or 0.
 	firstDeleteVersion uint64
 	// commits have the bounds of their remaining messages.
-	commits []backlog.Commit
+	commits []spillindex.Commit
 	// readSnapshotCommits is nil, or reads the messages that precede commits, which end at snapshotEndIndex.
 	readSnapshotCommits func(emit func(format.Commit) error) error
 	snapshotEndIndex    uint64
@@ -269,7 +269,7 @@ func (s *Session) addRecord(entryIndex uint64, r *session.Record) {
 	if r.MessageCount == 0 {
 		return
 	}
-	s.commits = append(s.commits, backlog.Commit{
+	s.commits = append(s.commits, spillindex.Commit{
 		Version: r.Head.Version, FirstIndex: firstIndex, NextIndex: r.Head.NextIndex, CommitTime: r.Head.UpdateTime,
 		EntryIndex: entryIndex, PayloadOffset: uint32(r.PayloadOffset), PayloadSize: uint32(len(r.Payload)),
 		IsFragmented: r.Flags&session.IsFragmented != 0,

@@ -12,8 +12,8 @@ import (
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -29,7 +29,7 @@ const (
 // listView is a snapshot of all session heads of a partition.
 type listView struct {
 	tree        *tree.Tree
-	spilled     backlog.Index
+	spilled     spillindex.Index
 	lastHash    uint64
 	nextVersion uint64
 	// memtables is oldest first. Only their heads may be read.

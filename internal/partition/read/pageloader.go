@@ -6,8 +6,8 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -26,7 +26,7 @@ func NewPageLoader(runtime sched.Runtime) *PageLoader {
 // LoadPages adds the page of miss, and others that write probably needs, to pages. It releases source,
 // and runs outside the event loop.
 func (l *PageLoader) LoadPages(
-	ctx context.Context, source *tree.Tree, spilled backlog.Index,
+	ctx context.Context, source *tree.Tree, spilled spillindex.Index,
 	miss *tree.PageMissError, pages tree.Pages, write *backend.Write, isLocalOnly bool,
 ) (tree.Pages, error) {
 	defer source.Release()

@@ -14,8 +14,8 @@ import (
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -27,7 +27,7 @@ type sessionView struct {
 	isFlushed bool
 	// chains is newest first.
 	chains  []session.Chain
-	spilled backlog.Index
+	spilled spillindex.Index
 	log     *logstore.Group
 	tree    *tree.Tree
 	// manifest has every committed edit, and can be newer than tree.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/session"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 )
 
 // appendBufferedCommits appends, newest first, the unflushed commits of a prefix of the messages [low, high).
@@ -34,7 +34,7 @@ func (v *sessionView) findSpilledCommits(
 ) (spilled []session.LiveCommit, flushedHigh uint64, isPageFull bool, err error) {
 	flushedHigh = high
 	size, flushedIndex := 0, v.tree.Manifest().FlushedIndex
-	err = v.spilled.VisitCommits(v.tree, sessionID, low, high, func(commit backlog.Commit) bool {
+	err = v.spilled.VisitCommits(v.tree, sessionID, low, high, func(commit spillindex.Commit) bool {
 		if commit.EntryIndex <= flushedIndex {
 			flushedHigh = commit.NextIndex
 		} else {
@@ -52,7 +52,7 @@ func (v *sessionView) findSpilledCommits(
 }
 
 // newLiveCommit returns a commit whose record has only the fields that a read needs.
-func newLiveCommit(c backlog.Commit) session.LiveCommit {
+func newLiveCommit(c spillindex.Commit) session.LiveCommit {
 	r := &session.IndexedRecord{EntryIndex: c.EntryIndex, PayloadOffset: c.PayloadOffset, PayloadSize: c.PayloadSize}
 	r.Head = session.Head{Version: c.Version, UpdateTime: c.CommitTime}
 	r.MessageCount = uint32(c.NextIndex - c.FirstIndex)

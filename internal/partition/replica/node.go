@@ -18,25 +18,25 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // Options configure the partitions of a node. None has a default.
 type Options struct {
-	Runtime    sched.Runtime
-	BootClock  bootclock.Clock
-	Verifier   replication.DiskVerifier
-	Log        *logstore.Store
-	Store      objstore.Store
-	Trees      *tree.IndexStore
-	Backlog    *backlog.TableStore
-	DiskCache  *commitcache.Cache
-	Scheduler  *pacing.Scheduler
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Runtime     sched.Runtime
+	BootClock   bootclock.Clock
+	Verifier    replication.DiskVerifier
+	Log         *logstore.Store
+	Store       objstore.Store
+	Trees       *tree.IndexStore
+	SpillTables *spillindex.TableStore
+	DiskCache   *commitcache.Cache
+	Scheduler   *pacing.Scheduler
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 	// Tasks receives the background tasks, which end when the manager's context is canceled.
 	Tasks *sched.Group
 	// FindRoute returns the cluster map's route for a hash, or nil.

@@ -6,13 +6,13 @@ import (
 	"sort"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 )
 
 // SpilledMemtable is a sealed memtable whose index has moved to the disk.
 type SpilledMemtable struct {
-	*backlogpb.BacklogMemtable
+	*spillpb.SpillMemtable
 	FirstWriteAt, SealedAt time.Duration
 }
 
@@ -22,7 +22,7 @@ type SpilledMemtable struct {
 //  2. The tables of Index cover them. Only the first table may also cover flushed memtables.
 type SpilledMemtables struct {
 	Memtables []SpilledMemtable
-	Index     backlog.Index
+	Index     spillindex.Index
 	// sessionBytes holds, by hash, the payload bytes of the large sessions of memtables.
 	sessionBytes map[uint64]int64
 	// Context ends the tasks that write tables when the replica's state is released.
@@ -35,7 +35,7 @@ func NewSpilledMemtables(ctx context.Context) SpilledMemtables {
 	return SpilledMemtables{sessionBytes: map[uint64]int64{}, Context: ctx, Cancel: cancel}
 }
 
-func (b *SpilledMemtables) AddMemtable(summary *backlogpb.BacklogMemtable, firstWriteAt, sealedAt time.Duration) {
+func (b *SpilledMemtables) AddMemtable(summary *spillpb.SpillMemtable, firstWriteAt, sealedAt time.Duration) {
 	b.Memtables = append(b.Memtables, SpilledMemtable{summary, firstWriteAt, sealedAt})
 	for _, session := range summary.LargeSessions {
 		b.sessionBytes[session.Hash] += session.PayloadBytes
@@ -60,7 +60,7 @@ func (b *SpilledMemtables) getMemtablesAfter(index uint64) []SpilledMemtable {
 }
 
 // FindDamagedTable returns nil if no read of a table has failed.
-func (b *SpilledMemtables) FindDamagedTable() *backlog.Table {
+func (b *SpilledMemtables) FindDamagedTable() *spillindex.Table {
 	for _, table := range b.Index {
 		if table.IsDamaged() {
 			return table
@@ -71,13 +71,13 @@ func (b *SpilledMemtables) FindDamagedTable() *backlog.Table {
 
 // RecordManifestEntry keeps an applied edit, publication or split for the spill of its memtable.
 func (s *State) RecordManifestEntry(index uint64, data []byte) {
-	entry := &backlogpb.BacklogEntry{Index: index, Data: slices.Clone(data)}
+	entry := &spillpb.SpillEntry{Index: index, Data: slices.Clone(data)}
 	s.ManifestEntries = append(s.ListManifestEntries(index), entry)
 }
 
 // ListManifestEntries returns those before endIndex that neither the checkpoint's manifest nor a spilled memtable has.
-func (s *State) ListManifestEntries(endIndex uint64) []*backlogpb.BacklogEntry {
-	return slices.DeleteFunc(slices.Clone(s.ManifestEntries), func(entry *backlogpb.BacklogEntry) bool {
+func (s *State) ListManifestEntries(endIndex uint64) []*spillpb.SpillEntry {
+	return slices.DeleteFunc(slices.Clone(s.ManifestEntries), func(entry *spillpb.SpillEntry) bool {
 		return entry.Index <= max(s.Checkpoint.LogIndex, s.Memtables[0].StartIndex) || entry.Index >= endIndex
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -49,7 +49,7 @@ type State struct {
 	// would otherwise need a lookup in the tree.
 	LastReleased *session.Memtable
 	// ManifestEntries holds the recent entries that change or publish the manifest.
-	ManifestEntries []*backlogpb.BacklogEntry
+	ManifestEntries []*spillpb.SpillEntry
 	BufferedBytes   int64
 	LastVersion     uint64
 	// LastStoreError is empty unless the last call to the object store failed.

@@ -2,7 +2,7 @@ package spill
 
 import (
 	"github.com/qcommit/qcommit/internal/partition/replica"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 )
 
 // ReleaseFlushedMemtables releases those up to flushedIndex, and the tables that have no others.
@@ -41,7 +41,7 @@ type ApplyFunction = func(index uint64, data []byte) error
 // AdoptTables continues a starting replica with the tables that the disk has of its log. apply takes their entries
 // that change or publish the manifest.
 func (s *Spiller) AdoptTables(state *replica.State, apply ApplyFunction) (appliedIndex uint64, err error) {
-	var unclaimed []*backlog.Table
+	var unclaimed []*spillindex.Table
 	for _, table := range s.unclaimedTables {
 		if !s.canAdoptTable(state, table) {
 			unclaimed = append(unclaimed, table)
@@ -55,7 +55,7 @@ func (s *Spiller) AdoptTables(state *replica.State, apply ApplyFunction) (applie
 
 // canAdoptTable reports whether table continues the state, and the WAL has every effect of its entries: their
 // commit index, the changes of the membership, and the groups that splits have created.
-func (s *Spiller) canAdoptTable(state *replica.State, table *backlog.Table) bool {
+func (s *Spiller) canAdoptTable(state *replica.State, table *spillindex.Table) bool {
 	source, appliedIndex := table.GetSource(), state.GetActiveMemtable().StartIndex
 	return source.Incarnation == state.Group.Log().GetIncarnation() &&
 		table.GetStartIndex() <= appliedIndex && appliedIndex < table.GetSealIndex() &&
@@ -63,7 +63,7 @@ func (s *Spiller) canAdoptTable(state *replica.State, table *backlog.Table) bool
 }
 
 // adoptTable has the effect of applying the table's entries after the checkpoint, and of spilling their memtables.
-func (s *Spiller) adoptTable(state *replica.State, table *backlog.Table, apply ApplyFunction) error {
+func (s *Spiller) adoptTable(state *replica.State, table *spillindex.Table, apply ApplyFunction) error {
 	now := s.host.Now()
 	active := state.GetActiveMemtable()
 	for _, summary := range table.GetMemtables() {

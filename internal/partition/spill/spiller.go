@@ -10,14 +10,14 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -44,12 +44,12 @@ type Spiller struct {
 	replicas     iter.Seq[*replica.State]
 	spill, merge tableJob
 	// unclaimedTables belong to no replica. A replica that starts in this iteration may adopt them.
-	unclaimedTables []*backlog.Table
+	unclaimedTables []*spillindex.Table
 }
 
 // NewSpiller takes the tables that the disk has from a previous process.
 func NewSpiller(
-	node *replica.Node, host *replication.Host, replicas iter.Seq[*replica.State], tables []*backlog.Table,
+	node *replica.Node, host *replication.Host, replicas iter.Seq[*replica.State], tables []*spillindex.Table,
 ) *Spiller {
 	return &Spiller{node: node, host: host, replicas: replicas, unclaimedTables: tables}
 }
@@ -91,7 +91,7 @@ func (s *Spiller) startDueSpill() {
 // startDueMerge starts a repair, or else the smallest merge.
 func (s *Spiller) startDueMerge() {
 	var chosen *replica.State
-	var inputs backlog.Index
+	var inputs spillindex.Index
 	for state := range s.replicas {
 		if len(state.Spilled.Index) == 0 {
 			continue
@@ -110,8 +110,8 @@ func (s *Spiller) startDueMerge() {
 	}
 	rate := float64(mergeRatePerTable * len(chosen.Spilled.Index))
 	ctx := pacing.WithSchedule(chosen.Spilled.Context, pacing.NewSchedule(s.node.Runtime, rate, pacing.NoDeadline))
-	s.startReplacement(chosen, inputs, func() (*backlog.Table, error) {
-		return s.node.Backlog.MergeTables(ctx, inputs)
+	s.startReplacement(chosen, inputs, func() (*spillindex.Table, error) {
+		return s.node.SpillTables.MergeTables(ctx, inputs)
 	})
 }
 
@@ -123,17 +123,17 @@ func (s *Spiller) startSpill(state *replica.State, isUrgent bool) {
 		schedule.RemoveLimit()
 	}
 	ctx := pacing.WithSchedule(state.Spilled.Context, schedule)
-	summary := &backlogpb.BacklogMemtable{
+	summary := &spillpb.SpillMemtable{
 		StartIndex: sealed.StartIndex, SealIndex: sealed.SealIndex, Size: sealed.Size, LastVersion: sealed.LastVersion,
 		FirstCommitTime: sealed.FirstCommitTime, OldestRemovalTime: sealed.OldestRemovalTime,
 		ManifestEntries: state.ListManifestEntries(sealed.SealIndex),
 	}
-	source := &backlogpb.BacklogSource{Incarnation: state.Group.Log().GetIncarnation(), BootId: s.node.Log.BootID()}
-	write := func() (*backlog.Table, error) {
+	source := &spillpb.SpillSource{Incarnation: state.Group.Log().GetIncarnation(), BootId: s.node.Log.BootID()}
+	write := func() (*spillindex.Table, error) {
 		summary.LargeSessions = findLargeSessions(sealed)
 		return s.writeTable(ctx, sealed, summary, source)
 	}
-	install := func(table *backlog.Table) bool {
+	install := func(table *spillindex.Table) bool {
 		if state.Memtables[0] != sealed {
 			return false
 		}
@@ -152,18 +152,18 @@ func (s *Spiller) startSpill(state *replica.State, isUrgent bool) {
 }
 
 // startRepair builds a damaged table again from the log. The replica does not lead meanwhile.
-func (s *Spiller) startRepair(state *replica.State, damaged *backlog.Table) {
-	state.Logger.Warn("rebuilding a damaged backlog table from the log",
+func (s *Spiller) startRepair(state *replica.State, damaged *spillindex.Table) {
+	state.Logger.Warn("rebuilding a damaged spill table from the log",
 		"start_index", damaged.GetStartIndex(), "seal_index", damaged.GetSealIndex())
 	ctx, log, startIndex := state.Spilled.Context, state.Group.Log(), state.GetBufferStartIndex()
-	s.startReplacement(state, backlog.Index{damaged}, func() (*backlog.Table, error) {
+	s.startReplacement(state, spillindex.Index{damaged}, func() (*spillindex.Table, error) {
 		return s.rebuildTable(ctx, log, damaged, startIndex)
 	})
 }
 
 // startReplacement replaces adjacent tables by the result of write, unless the first is flushed meanwhile.
-func (s *Spiller) startReplacement(state *replica.State, inputs backlog.Index, write func() (*backlog.Table, error)) {
-	s.startTableJob(state.Spilled.Context, state, &s.merge, write, func(table *backlog.Table) bool {
+func (s *Spiller) startReplacement(state *replica.State, inputs spillindex.Index, write func() (*spillindex.Table, error)) {
+	s.startTableJob(state.Spilled.Context, state, &s.merge, write, func(table *spillindex.Table) bool {
 		position := slices.Index(state.Spilled.Index, inputs[0])
 		if position < 0 {
 			return false
@@ -178,7 +178,7 @@ func (s *Spiller) startReplacement(state *replica.State, inputs backlog.Index, w
 // reports whether it has taken the table.
 func (s *Spiller) startTableJob(
 	ctx context.Context, state *replica.State, job *tableJob,
-	write func() (*backlog.Table, error), install func(*backlog.Table) bool,
+	write func() (*spillindex.Table, error), install func(*spillindex.Table) bool,
 ) {
 	job.isRunning = true
 	s.node.StartTask(func() {
@@ -192,7 +192,7 @@ func (s *Spiller) startTableJob(
 					s.removeTables(table)
 				}
 			case ctx.Err() == nil && !errors.Is(err, tree.ErrIndexClosed) && !errors.Is(err, raft.ErrCompacted):
-				state.Logger.Warn("cannot write a backlog table; retrying", "error", err)
+				state.Logger.Warn("cannot write a spill table; retrying", "error", err)
 				job.retryAt = s.host.Now() + timeouts.SpillRetryDelay
 			}
 			s.Advance()
@@ -202,13 +202,13 @@ func (s *Spiller) startTableJob(
 }
 
 // removeTables retries until the files are gone, because they hold session IDs.
-func (s *Spiller) removeTables(tables ...*backlog.Table) {
+func (s *Spiller) removeTables(tables ...*spillindex.Table) {
 	if len(tables) == 0 {
 		return
 	}
 	s.node.StartTask(func() {
 		for len(tables) > 0 {
-			if s.node.Backlog.RemoveTable(tables[0]) == nil {
+			if s.node.SpillTables.RemoveTable(tables[0]) == nil {
 				tables = tables[1:]
 			} else if sched.Sleep(s.node.Context, s.node.Runtime, timeouts.SpillRetryDelay) != nil {
 				return

@@ -4,14 +4,14 @@ import (
 	"context"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/session"
-	"github.com/qcommit/qcommit/internal/storage/backlog"
+	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -19,19 +19,19 @@ import (
 // share of the buffer, and so underestimates it by at most that fraction.
 const largeSessionDivisor = 16
 
-func findLargeSessions(table *session.Memtable) (sessions []*backlogpb.BacklogSession) {
+func findLargeSessions(table *session.Memtable) (sessions []*spillpb.SpillSession) {
 	for _, sessionID := range table.IterateSessions() {
 		size := table.GetPayloadBytes(session.NewKey(sessionID))
 		if size*largeSessionDivisor >= table.Size {
 			hash := keyspace.HashSessionID(sessionID)
-			sessions = append(sessions, &backlogpb.BacklogSession{Hash: uint64(hash), PayloadBytes: size})
+			sessions = append(sessions, &spillpb.SpillSession{Hash: uint64(hash), PayloadBytes: size})
 		}
 	}
 	return sessions
 }
 
-func toBacklogCommit(c session.LiveCommit) backlog.Commit {
-	return backlog.Commit{
+func toSpilledCommit(c session.LiveCommit) spillindex.Commit {
+	return spillindex.Commit{
 		Version: c.Head.Version, FirstIndex: c.FirstIndex, NextIndex: c.NextIndex, CommitTime: c.Head.UpdateTime,
 		EntryIndex: c.EntryIndex, PayloadOffset: c.PayloadOffset, PayloadSize: c.PayloadSize,
 		IsFragmented: c.Flags&session.IsFragmented != 0,
@@ -40,15 +40,15 @@ func toBacklogCommit(c session.LiveCommit) backlog.Commit {
 
 // writeTable stores the index of a sealed memtable.
 func (s *Spiller) writeTable(
-	ctx context.Context, sealed *session.Memtable, summary *backlogpb.BacklogMemtable, source *backlogpb.BacklogSource,
-) (*backlog.Table, error) {
+	ctx context.Context, sealed *session.Memtable, summary *spillpb.SpillMemtable, source *spillpb.SpillSource,
+) (*spillindex.Table, error) {
 	pacer := pacing.NewPacer(ctx)
 	content := replica.NewSource(sealed, keyspace.AllHashes, pacer)
 	defer content.Close()
 	sessions, dedupRecords := content.SortSessions(), content.CollectDedupRecords()
 	tree.SortDedupRecords(dedupRecords, 0, pacer)
-	writer := s.node.Backlog.NewWriter(ctx, &backlogpb.BacklogFooter{
-		Source: source, Memtables: []*backlogpb.BacklogMemtable{summary},
+	writer := s.node.SpillTables.NewWriter(ctx, &spillpb.SpillFooter{
+		Source: source, Memtables: []*spillpb.SpillMemtable{summary},
 		MaxCommitIdTime: sealed.CommitIDTimes.Max, HasOpaqueCommitIds: sealed.HasOpaqueCommitIDs,
 	}, int64(len(sessions)), int64(len(dedupRecords)))
 	defer writer.Close()
@@ -58,9 +58,9 @@ func (s *Spiller) writeTable(
 		last := records.GetLast()
 		live, _ = records.AppendLiveCommits(live[:0], last.Head.FirstIndex, last.Head.NextIndex)
 		for _, commit := range slices.Backward(live) {
-			writer.AddCommit(toBacklogCommit(commit))
+			writer.AddCommit(toSpilledCommit(commit))
 		}
-		writer.AddSession(sealed.GetSessionID(session.Index), backlog.Session{
+		writer.AddSession(sealed.GetSessionID(session.Index), spillindex.Session{
 			Head: sealed.GetSessionHead(session.Index), EntryIndex: last.EntryIndex,
 			HasRemoval: sealed.HasRemoval(session.Index),
 		})
@@ -76,9 +76,9 @@ func (s *Spiller) writeTable(
 
 // rebuildTable writes a table for the memtables of damaged from startIndex on. It holds one of them at a time.
 func (s *Spiller) rebuildTable(
-	ctx context.Context, log *logstore.Group, damaged *backlog.Table, startIndex uint64,
-) (*backlog.Table, error) {
-	var parts backlog.Index
+	ctx context.Context, log *logstore.Group, damaged *spillindex.Table, startIndex uint64,
+) (*spillindex.Table, error) {
+	var parts spillindex.Index
 	defer func() { s.removeTables(parts...) }()
 	for _, summary := range damaged.GetMemtables() {
 		if summary.StartIndex < startIndex {
@@ -99,5 +99,5 @@ func (s *Spiller) rebuildTable(
 			return nil, ctx.Err()
 		}
 	}
-	return s.node.Backlog.MergeTables(ctx, parts)
+	return s.node.SpillTables.MergeTables(ctx, parts)
 }

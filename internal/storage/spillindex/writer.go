@@ -1,4 +1,4 @@
-package backlog
+package spillindex
 
 import (
 	"cmp"
@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
@@ -29,7 +29,7 @@ type Writer struct {
 	ctx    context.Context
 	store  *TableStore
 	path   string
-	footer *backlogpb.BacklogFooter
+	footer *spillpb.SpillFooter
 	pacer  *pacing.Pacer
 	stream *disk.StreamWriter
 	file   *format.FileWriter
@@ -47,7 +47,7 @@ type Writer struct {
 // NewWriter starts a table with at most sessionCount sessions and dedupCount deduplication records. It takes
 // the ownership of footer, and completes it. The caller must call Close.
 func (s *TableStore) NewWriter(
-	ctx context.Context, footer *backlogpb.BacklogFooter, sessionCount, dedupCount int64,
+	ctx context.Context, footer *spillpb.SpillFooter, sessionCount, dedupCount int64,
 ) *Writer {
 	id := format.ObjectID{Sequence: s.options.Runtime.Uint64()}
 	w := &Writer{ctx: ctx, store: s, footer: footer, pacer: pacing.NewPacer(ctx)}
@@ -160,6 +160,6 @@ func (w *Writer) Close() {
 
 func (w *Writer) checkRemoval(err error) {
 	if err != nil {
-		w.store.options.OnFailure(fmt.Errorf("remove an unfinished backlog table: %w", err))
+		w.store.options.OnFailure(fmt.Errorf("remove an unfinished spill table: %w", err))
 	}
 }

@@ -1,4 +1,4 @@
-package backlog
+package spillindex
 
 import (
 	"encoding/binary"
@@ -53,7 +53,7 @@ func decodeUvarints(data []byte, values []uint64) ([]byte, error) {
 	for index := range values {
 		value, size := binary.Uvarint(data)
 		if size <= 0 {
-			return nil, fmt.Errorf("%w: a backlog value has %d fields, expected %d",
+			return nil, fmt.Errorf("%w: a spill value has %d fields, expected %d",
 				format.ErrCorrupt, index, len(values))
 		}
 		values[index], data = value, data[size:]

@@ -1,11 +1,11 @@
-// Package backlog keeps the index of unflushed log entries on the local disk, so that a node's memory does not
+// Package spillindex keeps the index of unflushed log entries on the local disk, so that a node's memory does not
 // limit its buffer. The payloads stay in the log.
 //
 // A table indexes consecutive sealed memtables of one replica. It has B-trees of package format for the
 // sessions by ID, their live commits, the deduplication records, and the sessions that have only such a record.
 // Adjacent tables are merged, so a lookup visits few. A table is derived from the log: if it is lost or damaged,
 // the replica builds it again. See journal/disk-buffer.md.
-package backlog
+package spillindex
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -51,7 +51,7 @@ type TableStore struct {
 type Table struct {
 	*tree.LocalIndex
 	path              string
-	footer            *backlogpb.BacklogFooter
+	footer            *spillpb.SpillFooter
 	oldestRemovalTime int64
 }
 
@@ -59,10 +59,10 @@ type Table struct {
 func (t *Table) GetOldestRemovalTime() int64 { return t.oldestRemovalTime }
 
 // GetSource identifies the log that the table describes.
-func (t *Table) GetSource() *backlogpb.BacklogSource { return t.footer.Source }
+func (t *Table) GetSource() *spillpb.SpillSource { return t.footer.Source }
 
 // GetMemtables returns the memtables of the table, oldest first.
-func (t *Table) GetMemtables() []*backlogpb.BacklogMemtable { return t.footer.Memtables }
+func (t *Table) GetMemtables() []*spillpb.SpillMemtable { return t.footer.Memtables }
 
 // GetStartIndex returns the log index before the table's first entry.
 func (t *Table) GetStartIndex() uint64 { return t.footer.Memtables[0].StartIndex }
@@ -92,7 +92,7 @@ func Open(options Options) (*TableStore, []*Table, error) {
 			tables = append(tables, table)
 			continue
 		}
-		options.Logger.Info("removing an incomplete or damaged backlog table", "path", path, "cause", err)
+		options.Logger.Info("removing an incomplete or damaged spill table", "path", path, "cause", err)
 		if err := s.removeFile(path); err != nil {
 			return nil, nil, err
 		}
@@ -109,7 +109,7 @@ func (s *TableStore) recoverTable(path string) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	footer := &backlogpb.BacklogFooter{}
+	footer := &spillpb.SpillFooter{}
 	if err := footer.UnmarshalVT(data); err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (s *TableStore) recoverTable(path string) (*Table, error) {
 	return s.openTable(path, footer)
 }
 
-func (s *TableStore) openTable(path string, footer *backlogpb.BacklogFooter) (*Table, error) {
+func (s *TableStore) openTable(path string, footer *spillpb.SpillFooter) (*Table, error) {
 	file, err := s.options.FS.Open(path, 0)
 	if err != nil {
 		return nil, err

@@ -1,12 +1,12 @@
-package backlog
+package spillindex
 
 import (
 	"bytes"
 	"context"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -49,7 +49,7 @@ func (x Index) GetSize() (size int64) {
 
 // MergeTables writes one table that answers every lookup as inputs does.
 func (s *TableStore) MergeTables(ctx context.Context, inputs Index) (*Table, error) {
-	footer := &backlogpb.BacklogFooter{Source: inputs[len(inputs)-1].footer.Source}
+	footer := &spillpb.SpillFooter{Source: inputs[len(inputs)-1].footer.Source}
 	var sessionCount, dedupCount int64
 	for _, input := range inputs {
 		footer.Memtables = append(footer.Memtables, input.footer.Memtables...)
@@ -63,10 +63,10 @@ func (s *TableStore) MergeTables(ctx context.Context, inputs Index) (*Table, err
 	if err := w.mergeSessions(inputs); err != nil {
 		return nil, err
 	}
-	if err := w.mergeHashedEntries(w.dedupRecords, inputs, (*backlogpb.BacklogFooter).GetDedupRecords); err != nil {
+	if err := w.mergeHashedEntries(w.dedupRecords, inputs, (*spillpb.SpillFooter).GetDedupRecords); err != nil {
 		return nil, err
 	}
-	err := w.mergeHashedEntries(w.missingSessions, inputs, (*backlogpb.BacklogFooter).GetMissingSessions)
+	err := w.mergeHashedEntries(w.missingSessions, inputs, (*spillpb.SpillFooter).GetMissingSessions)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (w *Writer) copyCommits(r commitRange, cursor *format.Cursor) error {
 
 // mergeHashedEntries writes the newest value of each key in the B-trees that getEntries selects.
 func (w *Writer) mergeHashedEntries(
-	output *format.TableWriter, inputs Index, getEntries func(*backlogpb.BacklogFooter) *formatpb.IndexTable,
+	output *format.TableWriter, inputs Index, getEntries func(*spillpb.SpillFooter) *formatpb.IndexTable,
 ) error {
 	var records mergingIterator
 	for _, input := range inputs {

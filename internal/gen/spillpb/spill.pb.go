@@ -2,11 +2,11 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: qcommit/internal/backlog.proto
+// source: qcommit/internal/spill.proto
 
-// The footer of a backlog table. See docs/wal-format.md.
+// The footer of a spill table. See docs/wal-format.md.
 
-package backlogpb
+package spillpb
 
 import (
 	formatpb "github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -24,13 +24,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// BacklogFooter describes the local index of consecutive sealed memtables of one replica.
-type BacklogFooter struct {
+// SpillFooter describes the local index of consecutive sealed memtables of one replica.
+type SpillFooter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Source        *BacklogSource         `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Source        *SpillSource           `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Oldest first.
-	Memtables          []*BacklogMemtable   `protobuf:"bytes,3,rep,name=memtables,proto3" json:"memtables,omitempty"`
+	Memtables          []*SpillMemtable     `protobuf:"bytes,3,rep,name=memtables,proto3" json:"memtables,omitempty"`
 	File               *formatpb.IndexFile  `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
 	Sessions           *formatpb.IndexTable `protobuf:"bytes,5,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Commits            *formatpb.IndexTable `protobuf:"bytes,6,opt,name=commits,proto3" json:"commits,omitempty"`
@@ -43,21 +43,21 @@ type BacklogFooter struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *BacklogFooter) Reset() {
-	*x = BacklogFooter{}
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[0]
+func (x *SpillFooter) Reset() {
+	*x = SpillFooter{}
+	mi := &file_qcommit_internal_spill_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BacklogFooter) String() string {
+func (x *SpillFooter) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BacklogFooter) ProtoMessage() {}
+func (*SpillFooter) ProtoMessage() {}
 
-func (x *BacklogFooter) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[0]
+func (x *SpillFooter) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_spill_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -68,84 +68,84 @@ func (x *BacklogFooter) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BacklogFooter.ProtoReflect.Descriptor instead.
-func (*BacklogFooter) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_backlog_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use SpillFooter.ProtoReflect.Descriptor instead.
+func (*SpillFooter) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_spill_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *BacklogFooter) GetFormatVersion() uint32 {
+func (x *SpillFooter) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
 	}
 	return 0
 }
 
-func (x *BacklogFooter) GetSource() *BacklogSource {
+func (x *SpillFooter) GetSource() *SpillSource {
 	if x != nil {
 		return x.Source
 	}
 	return nil
 }
 
-func (x *BacklogFooter) GetMemtables() []*BacklogMemtable {
+func (x *SpillFooter) GetMemtables() []*SpillMemtable {
 	if x != nil {
 		return x.Memtables
 	}
 	return nil
 }
 
-func (x *BacklogFooter) GetFile() *formatpb.IndexFile {
+func (x *SpillFooter) GetFile() *formatpb.IndexFile {
 	if x != nil {
 		return x.File
 	}
 	return nil
 }
 
-func (x *BacklogFooter) GetSessions() *formatpb.IndexTable {
+func (x *SpillFooter) GetSessions() *formatpb.IndexTable {
 	if x != nil {
 		return x.Sessions
 	}
 	return nil
 }
 
-func (x *BacklogFooter) GetCommits() *formatpb.IndexTable {
+func (x *SpillFooter) GetCommits() *formatpb.IndexTable {
 	if x != nil {
 		return x.Commits
 	}
 	return nil
 }
 
-func (x *BacklogFooter) GetDedupRecords() *formatpb.IndexTable {
+func (x *SpillFooter) GetDedupRecords() *formatpb.IndexTable {
 	if x != nil {
 		return x.DedupRecords
 	}
 	return nil
 }
 
-func (x *BacklogFooter) GetMaxCommitIdTime() int64 {
+func (x *SpillFooter) GetMaxCommitIdTime() int64 {
 	if x != nil {
 		return x.MaxCommitIdTime
 	}
 	return 0
 }
 
-func (x *BacklogFooter) GetHasOpaqueCommitIds() bool {
+func (x *SpillFooter) GetHasOpaqueCommitIds() bool {
 	if x != nil {
 		return x.HasOpaqueCommitIds
 	}
 	return false
 }
 
-func (x *BacklogFooter) GetMissingSessions() *formatpb.IndexTable {
+func (x *SpillFooter) GetMissingSessions() *formatpb.IndexTable {
 	if x != nil {
 		return x.MissingSessions
 	}
 	return nil
 }
 
-// BacklogSource identifies the log that a table describes. The table is valid only beside a WAL that
+// SpillSource identifies the log that a table describes. The table is valid only beside a WAL that
 // contains the position (boot_id, sequence), which covers every effect of the indexed entries.
-type BacklogSource struct {
+type SpillSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -154,21 +154,21 @@ type BacklogSource struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BacklogSource) Reset() {
-	*x = BacklogSource{}
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[1]
+func (x *SpillSource) Reset() {
+	*x = SpillSource{}
+	mi := &file_qcommit_internal_spill_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BacklogSource) String() string {
+func (x *SpillSource) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BacklogSource) ProtoMessage() {}
+func (*SpillSource) ProtoMessage() {}
 
-func (x *BacklogSource) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[1]
+func (x *SpillSource) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_spill_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,34 +179,34 @@ func (x *BacklogSource) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BacklogSource.ProtoReflect.Descriptor instead.
-func (*BacklogSource) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_backlog_proto_rawDescGZIP(), []int{1}
+// Deprecated: Use SpillSource.ProtoReflect.Descriptor instead.
+func (*SpillSource) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_spill_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *BacklogSource) GetIncarnation() uint64 {
+func (x *SpillSource) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *BacklogSource) GetBootId() uint64 {
+func (x *SpillSource) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
 	return 0
 }
 
-func (x *BacklogSource) GetSequence() uint64 {
+func (x *SpillSource) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-// BacklogMemtable is what a replica needs of the log entries in (start_index, seal_index] until it flushes them.
-type BacklogMemtable struct {
+// SpillMemtable is what a replica needs of the log entries in (start_index, seal_index] until it flushes them.
+type SpillMemtable struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	StartIndex uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	SealIndex  uint64                 `protobuf:"varint,2,opt,name=seal_index,json=sealIndex,proto3" json:"seal_index,omitempty"`
@@ -217,28 +217,28 @@ type BacklogMemtable struct {
 	FirstCommitTime   int64 `protobuf:"varint,5,opt,name=first_commit_time,json=firstCommitTime,proto3" json:"first_commit_time,omitempty"`
 	OldestRemovalTime int64 `protobuf:"varint,6,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
 	// The edits, publications and splits that the replica's checkpoint may lack.
-	ManifestEntries []*BacklogEntry `protobuf:"bytes,7,rep,name=manifest_entries,json=manifestEntries,proto3" json:"manifest_entries,omitempty"`
+	ManifestEntries []*SpillEntry `protobuf:"bytes,7,rep,name=manifest_entries,json=manifestEntries,proto3" json:"manifest_entries,omitempty"`
 	// The sessions that have a large part of the payloads.
-	LargeSessions []*BacklogSession `protobuf:"bytes,8,rep,name=large_sessions,json=largeSessions,proto3" json:"large_sessions,omitempty"`
+	LargeSessions []*SpillSession `protobuf:"bytes,8,rep,name=large_sessions,json=largeSessions,proto3" json:"large_sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BacklogMemtable) Reset() {
-	*x = BacklogMemtable{}
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[2]
+func (x *SpillMemtable) Reset() {
+	*x = SpillMemtable{}
+	mi := &file_qcommit_internal_spill_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BacklogMemtable) String() string {
+func (x *SpillMemtable) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BacklogMemtable) ProtoMessage() {}
+func (*SpillMemtable) ProtoMessage() {}
 
-func (x *BacklogMemtable) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[2]
+func (x *SpillMemtable) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_spill_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,68 +249,68 @@ func (x *BacklogMemtable) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BacklogMemtable.ProtoReflect.Descriptor instead.
-func (*BacklogMemtable) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_backlog_proto_rawDescGZIP(), []int{2}
+// Deprecated: Use SpillMemtable.ProtoReflect.Descriptor instead.
+func (*SpillMemtable) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_spill_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *BacklogMemtable) GetStartIndex() uint64 {
+func (x *SpillMemtable) GetStartIndex() uint64 {
 	if x != nil {
 		return x.StartIndex
 	}
 	return 0
 }
 
-func (x *BacklogMemtable) GetSealIndex() uint64 {
+func (x *SpillMemtable) GetSealIndex() uint64 {
 	if x != nil {
 		return x.SealIndex
 	}
 	return 0
 }
 
-func (x *BacklogMemtable) GetSize() int64 {
+func (x *SpillMemtable) GetSize() int64 {
 	if x != nil {
 		return x.Size
 	}
 	return 0
 }
 
-func (x *BacklogMemtable) GetLastVersion() uint64 {
+func (x *SpillMemtable) GetLastVersion() uint64 {
 	if x != nil {
 		return x.LastVersion
 	}
 	return 0
 }
 
-func (x *BacklogMemtable) GetFirstCommitTime() int64 {
+func (x *SpillMemtable) GetFirstCommitTime() int64 {
 	if x != nil {
 		return x.FirstCommitTime
 	}
 	return 0
 }
 
-func (x *BacklogMemtable) GetOldestRemovalTime() int64 {
+func (x *SpillMemtable) GetOldestRemovalTime() int64 {
 	if x != nil {
 		return x.OldestRemovalTime
 	}
 	return 0
 }
 
-func (x *BacklogMemtable) GetManifestEntries() []*BacklogEntry {
+func (x *SpillMemtable) GetManifestEntries() []*SpillEntry {
 	if x != nil {
 		return x.ManifestEntries
 	}
 	return nil
 }
 
-func (x *BacklogMemtable) GetLargeSessions() []*BacklogSession {
+func (x *SpillMemtable) GetLargeSessions() []*SpillSession {
 	if x != nil {
 		return x.LargeSessions
 	}
 	return nil
 }
 
-type BacklogEntry struct {
+type SpillEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
@@ -318,21 +318,21 @@ type BacklogEntry struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BacklogEntry) Reset() {
-	*x = BacklogEntry{}
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[3]
+func (x *SpillEntry) Reset() {
+	*x = SpillEntry{}
+	mi := &file_qcommit_internal_spill_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BacklogEntry) String() string {
+func (x *SpillEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BacklogEntry) ProtoMessage() {}
+func (*SpillEntry) ProtoMessage() {}
 
-func (x *BacklogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[3]
+func (x *SpillEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_spill_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,26 +343,26 @@ func (x *BacklogEntry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BacklogEntry.ProtoReflect.Descriptor instead.
-func (*BacklogEntry) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_backlog_proto_rawDescGZIP(), []int{3}
+// Deprecated: Use SpillEntry.ProtoReflect.Descriptor instead.
+func (*SpillEntry) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_spill_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *BacklogEntry) GetIndex() uint64 {
+func (x *SpillEntry) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *BacklogEntry) GetData() []byte {
+func (x *SpillEntry) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
 	return nil
 }
 
-type BacklogSession struct {
+type SpillSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	PayloadBytes  int64                  `protobuf:"varint,2,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
@@ -370,21 +370,21 @@ type BacklogSession struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BacklogSession) Reset() {
-	*x = BacklogSession{}
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[4]
+func (x *SpillSession) Reset() {
+	*x = SpillSession{}
+	mi := &file_qcommit_internal_spill_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BacklogSession) String() string {
+func (x *SpillSession) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BacklogSession) ProtoMessage() {}
+func (*SpillSession) ProtoMessage() {}
 
-func (x *BacklogSession) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_backlog_proto_msgTypes[4]
+func (x *SpillSession) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_spill_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,34 +395,34 @@ func (x *BacklogSession) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BacklogSession.ProtoReflect.Descriptor instead.
-func (*BacklogSession) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_backlog_proto_rawDescGZIP(), []int{4}
+// Deprecated: Use SpillSession.ProtoReflect.Descriptor instead.
+func (*SpillSession) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_spill_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *BacklogSession) GetHash() uint64 {
+func (x *SpillSession) GetHash() uint64 {
 	if x != nil {
 		return x.Hash
 	}
 	return 0
 }
 
-func (x *BacklogSession) GetPayloadBytes() int64 {
+func (x *SpillSession) GetPayloadBytes() int64 {
 	if x != nil {
 		return x.PayloadBytes
 	}
 	return 0
 }
 
-var File_qcommit_internal_backlog_proto protoreflect.FileDescriptor
+var File_qcommit_internal_spill_proto protoreflect.FileDescriptor
 
-const file_qcommit_internal_backlog_proto_rawDesc = "" +
+const file_qcommit_internal_spill_proto_rawDesc = "" +
 	"\n" +
-	"\x1eqcommit/internal/backlog.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\"\xbf\x04\n" +
-	"\rBacklogFooter\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
-	"\x06source\x18\x02 \x01(\v2\x1f.qcommit.internal.BacklogSourceR\x06source\x12?\n" +
-	"\tmemtables\x18\x03 \x03(\v2!.qcommit.internal.BacklogMemtableR\tmemtables\x12/\n" +
+	"\x1cqcommit/internal/spill.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\"\xb9\x04\n" +
+	"\vSpillFooter\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
+	"\x06source\x18\x02 \x01(\v2\x1d.qcommit.internal.SpillSourceR\x06source\x12=\n" +
+	"\tmemtables\x18\x03 \x03(\v2\x1f.qcommit.internal.SpillMemtableR\tmemtables\x12/\n" +
 	"\x04file\x18\x04 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x05 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x126\n" +
 	"\acommits\x18\x06 \x01(\v2\x1c.qcommit.internal.IndexTableR\acommits\x12A\n" +
@@ -430,12 +430,12 @@ const file_qcommit_internal_backlog_proto_rawDesc = "" +
 	"\x12max_commit_id_time\x18\b \x01(\x03R\x0fmaxCommitIdTime\x121\n" +
 	"\x15has_opaque_commit_ids\x18\t \x01(\bR\x12hasOpaqueCommitIds\x12G\n" +
 	"\x10missing_sessions\x18\n" +
-	" \x01(\v2\x1c.qcommit.internal.IndexTableR\x0fmissingSessions\"f\n" +
-	"\rBacklogSource\x12 \n" +
+	" \x01(\v2\x1c.qcommit.internal.IndexTableR\x0fmissingSessions\"d\n" +
+	"\vSpillSource\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xf8\x02\n" +
-	"\x0fBacklogMemtable\x12\x1f\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xf2\x02\n" +
+	"\rSpillMemtable\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x1d\n" +
 	"\n" +
@@ -443,48 +443,49 @@ const file_qcommit_internal_backlog_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12!\n" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12*\n" +
 	"\x11first_commit_time\x18\x05 \x01(\x03R\x0ffirstCommitTime\x12.\n" +
-	"\x13oldest_removal_time\x18\x06 \x01(\x03R\x11oldestRemovalTime\x12I\n" +
-	"\x10manifest_entries\x18\a \x03(\v2\x1e.qcommit.internal.BacklogEntryR\x0fmanifestEntries\x12G\n" +
-	"\x0elarge_sessions\x18\b \x03(\v2 .qcommit.internal.BacklogSessionR\rlargeSessions\"8\n" +
-	"\fBacklogEntry\x12\x14\n" +
+	"\x13oldest_removal_time\x18\x06 \x01(\x03R\x11oldestRemovalTime\x12G\n" +
+	"\x10manifest_entries\x18\a \x03(\v2\x1c.qcommit.internal.SpillEntryR\x0fmanifestEntries\x12E\n" +
+	"\x0elarge_sessions\x18\b \x03(\v2\x1e.qcommit.internal.SpillSessionR\rlargeSessions\"6\n" +
+	"\n" +
+	"SpillEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"I\n" +
-	"\x0eBacklogSession\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"G\n" +
+	"\fSpillSession\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12#\n" +
-	"\rpayload_bytes\x18\x02 \x01(\x03R\fpayloadBytesB3Z1github.com/qcommit/qcommit/internal/gen/backlogpbb\x06proto3"
+	"\rpayload_bytes\x18\x02 \x01(\x03R\fpayloadBytesB1Z/github.com/qcommit/qcommit/internal/gen/spillpbb\x06proto3"
 
 var (
-	file_qcommit_internal_backlog_proto_rawDescOnce sync.Once
-	file_qcommit_internal_backlog_proto_rawDescData []byte
+	file_qcommit_internal_spill_proto_rawDescOnce sync.Once
+	file_qcommit_internal_spill_proto_rawDescData []byte
 )
 
-func file_qcommit_internal_backlog_proto_rawDescGZIP() []byte {
-	file_qcommit_internal_backlog_proto_rawDescOnce.Do(func() {
-		file_qcommit_internal_backlog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_qcommit_internal_backlog_proto_rawDesc), len(file_qcommit_internal_backlog_proto_rawDesc)))
+func file_qcommit_internal_spill_proto_rawDescGZIP() []byte {
+	file_qcommit_internal_spill_proto_rawDescOnce.Do(func() {
+		file_qcommit_internal_spill_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_qcommit_internal_spill_proto_rawDesc), len(file_qcommit_internal_spill_proto_rawDesc)))
 	})
-	return file_qcommit_internal_backlog_proto_rawDescData
+	return file_qcommit_internal_spill_proto_rawDescData
 }
 
-var file_qcommit_internal_backlog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_qcommit_internal_backlog_proto_goTypes = []any{
-	(*BacklogFooter)(nil),       // 0: qcommit.internal.BacklogFooter
-	(*BacklogSource)(nil),       // 1: qcommit.internal.BacklogSource
-	(*BacklogMemtable)(nil),     // 2: qcommit.internal.BacklogMemtable
-	(*BacklogEntry)(nil),        // 3: qcommit.internal.BacklogEntry
-	(*BacklogSession)(nil),      // 4: qcommit.internal.BacklogSession
+var file_qcommit_internal_spill_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_qcommit_internal_spill_proto_goTypes = []any{
+	(*SpillFooter)(nil),         // 0: qcommit.internal.SpillFooter
+	(*SpillSource)(nil),         // 1: qcommit.internal.SpillSource
+	(*SpillMemtable)(nil),       // 2: qcommit.internal.SpillMemtable
+	(*SpillEntry)(nil),          // 3: qcommit.internal.SpillEntry
+	(*SpillSession)(nil),        // 4: qcommit.internal.SpillSession
 	(*formatpb.IndexFile)(nil),  // 5: qcommit.internal.IndexFile
 	(*formatpb.IndexTable)(nil), // 6: qcommit.internal.IndexTable
 }
-var file_qcommit_internal_backlog_proto_depIdxs = []int32{
-	1, // 0: qcommit.internal.BacklogFooter.source:type_name -> qcommit.internal.BacklogSource
-	2, // 1: qcommit.internal.BacklogFooter.memtables:type_name -> qcommit.internal.BacklogMemtable
-	5, // 2: qcommit.internal.BacklogFooter.file:type_name -> qcommit.internal.IndexFile
-	6, // 3: qcommit.internal.BacklogFooter.sessions:type_name -> qcommit.internal.IndexTable
-	6, // 4: qcommit.internal.BacklogFooter.commits:type_name -> qcommit.internal.IndexTable
-	6, // 5: qcommit.internal.BacklogFooter.dedup_records:type_name -> qcommit.internal.IndexTable
-	6, // 6: qcommit.internal.BacklogFooter.missing_sessions:type_name -> qcommit.internal.IndexTable
-	3, // 7: qcommit.internal.BacklogMemtable.manifest_entries:type_name -> qcommit.internal.BacklogEntry
-	4, // 8: qcommit.internal.BacklogMemtable.large_sessions:type_name -> qcommit.internal.BacklogSession
+var file_qcommit_internal_spill_proto_depIdxs = []int32{
+	1, // 0: qcommit.internal.SpillFooter.source:type_name -> qcommit.internal.SpillSource
+	2, // 1: qcommit.internal.SpillFooter.memtables:type_name -> qcommit.internal.SpillMemtable
+	5, // 2: qcommit.internal.SpillFooter.file:type_name -> qcommit.internal.IndexFile
+	6, // 3: qcommit.internal.SpillFooter.sessions:type_name -> qcommit.internal.IndexTable
+	6, // 4: qcommit.internal.SpillFooter.commits:type_name -> qcommit.internal.IndexTable
+	6, // 5: qcommit.internal.SpillFooter.dedup_records:type_name -> qcommit.internal.IndexTable
+	6, // 6: qcommit.internal.SpillFooter.missing_sessions:type_name -> qcommit.internal.IndexTable
+	3, // 7: qcommit.internal.SpillMemtable.manifest_entries:type_name -> qcommit.internal.SpillEntry
+	4, // 8: qcommit.internal.SpillMemtable.large_sessions:type_name -> qcommit.internal.SpillSession
 	9, // [9:9] is the sub-list for method output_type
 	9, // [9:9] is the sub-list for method input_type
 	9, // [9:9] is the sub-list for extension type_name
@@ -492,26 +493,26 @@ var file_qcommit_internal_backlog_proto_depIdxs = []int32{
 	0, // [0:9] is the sub-list for field type_name
 }
 
-func init() { file_qcommit_internal_backlog_proto_init() }
-func file_qcommit_internal_backlog_proto_init() {
-	if File_qcommit_internal_backlog_proto != nil {
+func init() { file_qcommit_internal_spill_proto_init() }
+func file_qcommit_internal_spill_proto_init() {
+	if File_qcommit_internal_spill_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_backlog_proto_rawDesc), len(file_qcommit_internal_backlog_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_spill_proto_rawDesc), len(file_qcommit_internal_spill_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_qcommit_internal_backlog_proto_goTypes,
-		DependencyIndexes: file_qcommit_internal_backlog_proto_depIdxs,
-		MessageInfos:      file_qcommit_internal_backlog_proto_msgTypes,
+		GoTypes:           file_qcommit_internal_spill_proto_goTypes,
+		DependencyIndexes: file_qcommit_internal_spill_proto_depIdxs,
+		MessageInfos:      file_qcommit_internal_spill_proto_msgTypes,
 	}.Build()
-	File_qcommit_internal_backlog_proto = out.File
-	file_qcommit_internal_backlog_proto_goTypes = nil
-	file_qcommit_internal_backlog_proto_depIdxs = nil
+	File_qcommit_internal_spill_proto = out.File
+	file_qcommit_internal_spill_proto_goTypes = nil
+	file_qcommit_internal_spill_proto_depIdxs = nil
 }

@@ -1,4 +1,4 @@
-package backlog
+package spillindex
 
 import (
 	"errors"
@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -42,7 +42,7 @@ func TestUnremovableUnfinishedTableStopsTheNode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	writer := store.NewWriter(t.Context(), &backlogpb.BacklogFooter{}, 0, 0)
+	writer := store.NewWriter(t.Context(), &spillpb.SpillFooter{}, 0, 0)
 	if _, err := writer.FinishTable(); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("FinishTable returned %v, expected EIO", err)
 	}

@@ -1,4 +1,4 @@
-package backlog
+package spillindex
 
 import (
 	"encoding/binary"
