@@ -32,6 +32,9 @@ uncommitted log that let a new leader read are deleted.
 - The disk stays full for longer, so the flush records of other partitions use more of the WAL's reserve. With a sixteenth of the real reserve, the
   simulation exhausted it, and those partitions stopped too until the disk had space. `TestBlockedLeaderServesReadsAndResumes` uses the real size.
 
+On real processes, with one disk of 48 MiB, a backlog of 80 MB and one node killed, all six partitions were blocked. The bucket had none of
+802 acknowledged commits, and 17 of 41 sampled sessions were readable.
+
 ## What remains of the mechanism
 
 A disk of 0.4.0 can hold such a snapshot, which may be the only reference to acknowledged commits. A leader and `recover` therefore still publish it,

@@ -8,7 +8,8 @@ import (
 )
 
 // journal/saturated-nodes.md has the measurements behind these values.
-// A node is congested if replication takes congestionFactor times its recent mean for longer than timeouts.LatencyBurst.
+// A node is congested if replication takes congestionFactor times its recent mean for longer than
+// timeouts.LatencyBurst.
 const congestionFactor = 2
 
 // congestion detects that a node has no spare capacity, as after a failover at peak load. A lasting latency becomes

@@ -19,7 +19,8 @@ func TestSlowStoreSealsMemtablesEarly(t *testing.T) {
 	if u.needsEarlySeal(maxAge-1, 0) || !u.needsEarlySeal(maxAge, 0) {
 		t.Errorf("needsEarlySeal does not become true at the age %v with upload progress", maxAge)
 	}
-	if u.needsEarlySeal(maxAge, timeouts.SplitDelay) || !u.needsEarlySeal(maxAge+timeouts.SplitDelay, timeouts.SplitDelay) {
+	if u.needsEarlySeal(maxAge, timeouts.SplitDelay) ||
+		!u.needsEarlySeal(maxAge+timeouts.SplitDelay, timeouts.SplitDelay) {
 		t.Errorf("a requested split does not postpone the early seal by %v", timeouts.SplitDelay)
 	}
 	for age, expected := range map[time.Duration]bool{maxAge - 1: true, maxAge: false} {

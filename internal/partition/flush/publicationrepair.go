@@ -6,9 +6,9 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// publicationRepair schedules scrub.Node.RepairPublication for one flusher. It runs once per timeouts.BucketCheckInterval, because the
-// flushes of other nodes can require this partition's last publication, and sooner if a local flush has
-// missed it.
+// publicationRepair schedules scrub.Node.RepairPublication for one flusher. It runs once per
+// timeouts.BucketCheckInterval, because the flushes of other nodes can require this partition's last publication, and
+// sooner if a local flush has missed it.
 type publicationRepair struct {
 	isRunning bool
 	dueAt     time.Duration

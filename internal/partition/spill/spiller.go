@@ -162,7 +162,9 @@ func (s *Spiller) startRepair(state *replica.State, damaged *spillindex.Table) {
 }
 
 // startReplacement replaces adjacent tables by the result of write, unless the first is flushed meanwhile.
-func (s *Spiller) startReplacement(state *replica.State, inputs spillindex.Index, write func() (*spillindex.Table, error)) {
+func (s *Spiller) startReplacement(
+	state *replica.State, inputs spillindex.Index, write func() (*spillindex.Table, error),
+) {
 	s.startTableJob(state.Spilled.Context, state, &s.merge, write, func(table *spillindex.Table) bool {
 		position := slices.Index(state.Spilled.Index, inputs[0])
 		if position < 0 {
