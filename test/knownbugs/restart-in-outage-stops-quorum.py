@@ -2,6 +2,7 @@
 --variant one-restart: one node is down, and another restarts.
 --variant all-restart: all nodes are killed, and two start.
 --variant empty-disk: all nodes are killed and start, one with an empty disk.
+In the last two, an operator runs the command that the status names, which needs the store.
 --control omits the store outage."""
 
 import shutil
@@ -12,6 +13,14 @@ from harness.store import Store
 from harness.workspace import IS_CONTROL, get_variant, log_event, run_script
 
 TIMEOUT = 60
+
+
+def run_advised_command(cluster):
+    for problem in cluster.get_status().get("problems", []):
+        _, _, arguments = problem["action"].partition("run: qcommit ")
+        if problem["code"] == "replica_waiting" and arguments:
+            result = cluster.run_command(*arguments.split(), "--force", "--request-timeout", "20s", check=False)
+            log_event(f"qcommit {arguments} --force:", result.stdout, result.stderr)
 
 
 def run_scenario(workspace):
@@ -25,6 +34,7 @@ def run_scenario(workspace):
     if variant == "one-restart":
         lost_node.stop_process()
         cluster.commit_messages("chat/1", ["with two nodes"])
+        time.sleep(4)  # The two nodes exclude the third.
         follower.stop_process()
     else:
         cluster.kill_nodes()
@@ -38,6 +48,8 @@ def run_scenario(workspace):
         response = cluster.call_api("commit", session_id="chat/1", messages=["after"])
         if "error" not in response:
             return log_event(f"a commit succeeded after {time.monotonic() - start_time:.1f} s")
+        if variant != "one-restart":
+            run_advised_command(cluster)
         time.sleep(0.5)
     problem_codes = cluster.get_problem_codes()
     store.set_faults(down=False)
