@@ -146,7 +146,8 @@ func (e *excluder) tick() {
 	if silent, partner := e.findSilentVoter(); silent != nil {
 		// After a pause or an isolation of this node, the other voters do not return at the same instant.
 		silenceStart := max(e.host.getMemberPeer(silent).keepalives.lastReceive, e.host.getMemberPeer(partner).contactStart)
-		if e.host.Now()-silenceStart >= timeouts.ExclusionSilence || e.host.refusesLeadership() {
+		isShutdown := e.host.refusesLeadership() || e.host.getMemberPeer(silent).refusesLeadership
+		if isShutdown || e.host.Now()-silenceStart >= timeouts.ExclusionSilence {
 			e.requestStart()
 		}
 	}

@@ -102,9 +102,22 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 
 func TestShutdownCompletesPendingExclusion(t *testing.T) {
 	runExclusionScenario(t, func(s *groupScenario) {
+		s.b.node.Drain() // Without leaderships, the shutdown has no other reason to wait.
+		s.b.syncDelays = map[string]time.Duration{"wal": 300 * time.Millisecond}
 		defer s.c.holdDown(false)()
 		s.sleep(50 * time.Millisecond)
 		s.rebootCleanly(s.b)
+		s.b.syncDelays = nil
+		s.commitToAllSessions()
+	})
+}
+
+func TestVoterIsExcludedDirectlyAfterItsShutdown(t *testing.T) {
+	runExclusionScenario(t, func(s *groupScenario) {
+		releaseB := s.shutDown(s.b)
+		s.sleep(700 * time.Millisecond)
+		defer s.c.holdDown(true)()
+		releaseB()
 		s.commitToAllSessions()
 	})
 }

@@ -66,8 +66,8 @@ func TestLateVoterKeepsCommitThatAnotherDiskHasLost(t *testing.T) {
 				s.b.holdDown(false)()
 				s.requireNoService(15 * time.Second)
 				releaseA()
-				if hasRetired := !s.b.mayRetire; hasRetired && test.isPowerLoss {
-					// A later record has revealed the damage, so A has lost its power beside a destroyed disk.
+				if hasRetired := !s.b.mayRetire; hasRetired {
+					// A later record has revealed the damage, so A has restarted beside a destroyed disk.
 					s.store.intercept = nil
 					s.startOperator()
 				}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,11 +87,39 @@ func TestIntactThirdDiskKeepsUnflushedCommitsOfTwoOldDisks(t *testing.T) {
 	})
 }
 
+func TestPositionRecordsRevealTwoDisksFromExclusion(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		s.waitForInitialSplits()
+		saved := s.takeSnapshotsDuringExclusion()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut("") && !call.isPut("witness/")}
+		}
+		s.commitToAllSessions()
+		s.sleep(3 * time.Second)
+		release := s.c.holdDown(true)
+		s.startFromSnapshots(saved, getRestartDelay)
+		s.requireNoService(30 * time.Second)
+		release()
+		s.recoverFromThirdDisk()
+		s.removeAbandonedLogs()
+	})
+}
+
 func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 	for _, needsSnapshot := range []bool{false, true} {
 		t.Run(fmt.Sprint("snapshot=", needsSnapshot), func(t *testing.T) {
 			runScenario(t, useExclusions, func(s *scenario) {
 				s.waitForInitialSplits()
+				s.selectGroup(0)
+				// Only the last commit can reveal the loss: no transfer adds entries, and C later follows no other group.
+				isReturning := false
+				s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+					frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
+						return hasType(message, raftpb.MsgTimeoutNow) ||
+							isReturning && route.to == s.c.address && message.GroupId != 0
+					})
+					return true
+				}
 				saved := s.takeSnapshotsDuringExclusion()
 				value := s.commitUnrecordedMarker()
 				release := s.c.holdDown(true)
@@ -105,8 +134,10 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 					s.loseAllPower()
 					s.commitToAllSessions()
 				}
+				isReturning = true
 				release()
 				s.sleep(5 * time.Second)
+				s.network.filterFrame = nil
 				if s.countAbandonedCopies(value) == 0 {
 					s.fail("%s has not quarantined its log", s.c.address)
 				}
