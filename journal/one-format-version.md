@@ -38,3 +38,12 @@ The frame's field is therefore read as an exclusive limit of the same number, an
 
 Readers of stored data remain: entries and runs of every version, four voters in a log, and a forced log without a recovery entry. So do the refusals
 in `recover`, which protect against old nodes that still run. The tests of compaction can still write the unencrypted runs of the first release.
+
+## With the real binaries
+
+Releases 51fb73e and bd29a1d gave the same results. A current node does not join their cluster, and they are not registered in a current one. In a rolling upgrade, the first
+upgraded node stays unready and names the remedy. If the operator continues, the cluster stops at the second node and resumes at the third.
+
+One guess was wrong: that a refused node serves nothing. It reads the routes from the bootstrap plan in the bucket or from its map file, and forwards its callers' requests.
+Its `Hello` equals that of the Go SDK of its release, so a leader cannot refuse one without the other. A node of 51fb73e can therefore still drop the fields that it does not
+know. Status names it in `node_outdated` until the operator stops it.

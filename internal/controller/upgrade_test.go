@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -136,7 +137,8 @@ func TestFinalizationRefusesOldAndSilentNodes(t *testing.T) {
 		c.restartInTurn(clusterformat.Newest, follower)
 		follower.kill()
 		c.sleep(5 * time.Second)
-		c.expectError(c.finalizeUpgrade(false), "nothing was changed, because node "+follower.address+" does not report")
+		c.expectError(c.finalizeUpgrade(false),
+			"nothing was changed, because node "+follower.address+" does not report")
 		c.restartInTurn(clusterformat.Oldest, follower)
 		c.restartInTurn(clusterformat.Oldest, c.machines...)
 		c.expectFormatVersion(clusterformat.Oldest)
@@ -158,6 +160,9 @@ func TestFormatVersionIsActiveOnlyOnceEveryDiskIsPrepared(t *testing.T) {
 		follower.editMessage = nil
 		c.expectFormatVersion(clusterformat.Oldest)
 		c.expectOutdatedNode(follower)
+		if !c.getStatus().IsFinalizing {
+			c.Error("is_finalizing is false during the finalization")
+		}
 		c.expectError(c.finalizeUpgrade(false), "has started and cannot be undone")
 		c.restartInTurn(clusterformat.Newest, follower)
 		c.expectFormatVersion(clusterformat.Newest)
@@ -207,5 +212,29 @@ func TestInitRefusesReleaseBeforeTheOldest(t *testing.T) {
 		c.machines[2].restartWithVersion(clusterformat.Oldest - 1)
 		_, err := c.initialize(false)
 		c.expectError(err, upgradePath)
+	})
+}
+
+func TestRestoreOfExtensionsNeedsUpgradedNodesAndIsFinalized(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		c.extensionEdits = []backend.ExtensionEdit{{Tag: 200, Value: "value"}}
+		c.commitToSessions()
+		c.sleep(30 * time.Second)
+		for _, m := range c.machines {
+			m.kill()
+		}
+		for _, m := range c.machines {
+			m.removeData()
+			m.start()
+		}
+		c.machines[2].restartWithVersion(clusterformat.Oldest)
+		_, err := c.initialize(true)
+		c.expectError(err, "supports format version 4, but the bucket's data needs 5")
+		c.machines[2].restartWithVersion(clusterformat.Newest)
+		if _, err := c.initialize(true); err != nil {
+			c.Fatal(err)
+		}
+		c.expectFormatVersion(clusterformat.Newest)
+		c.checkSessions(2)
 	})
 }

@@ -395,6 +395,8 @@ type ClusterStatus struct {
 	IsNodeIsolated bool `protobuf:"varint,13,opt,name=is_node_isolated,json=isNodeIsolated,proto3" json:"is_node_isolated,omitempty"`
 	// The version of the formats that the cluster writes. FinalizeUpgrade raises it.
 	FormatVersion uint32 `protobuf:"varint,14,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// A finalization waits for a node. A rollback is no longer possible.
+	IsFinalizing  bool `protobuf:"varint,15,opt,name=is_finalizing,json=isFinalizing,proto3" json:"is_finalizing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *ClusterStatus) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetIsFinalizing() bool {
+	if x != nil {
+		return x.IsFinalizing
+	}
+	return false
 }
 
 // Capacity holds mean utilizations of the live nodes. Above 1, the survivors could not serve the present load.
@@ -1961,7 +1970,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\x12\x1a\n" +
 	"\bwarnings\x18\x05 \x03(\tR\bwarnings\"\x12\n" +
-	"\x10GetStatusRequest\"\xcd\x04\n" +
+	"\x10GetStatusRequest\"\xf2\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -1980,7 +1989,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x120\n" +
 	"\bcapacity\x18( \x01(\v2\x14.qcommit.v1.CapacityR\bcapacity\x12(\n" +
 	"\x10is_node_isolated\x18\r \x01(\bR\x0eisNodeIsolated\x12%\n" +
-	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\"\xaa\x01\n" +
+	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\x12#\n" +
+	"\ris_finalizing\x18\x0f \x01(\bR\fisFinalizing\"\xaa\x01\n" +
 	"\bCapacity\x12 \n" +
 	"\vutilization\x18\x01 \x01(\x01R\vutilization\x12=\n" +
 	"\x1butilization_after_node_loss\x18\x02 \x01(\x01R\x18utilizationAfterNodeLoss\x12=\n" +

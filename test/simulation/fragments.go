@@ -8,8 +8,8 @@ import (
 	"github.com/qcommit/qcommit/internal/network/transport"
 )
 
-// fragmentHeader starts a log entry that holds a fragment, and fragmentedWritesHeader one that refers to fragments.
-var fragmentHeader, fragmentedWritesHeader = []byte{2, 6}, []byte{2, 1}
+// fragmentedWritesHeader starts a log entry that refers to fragments.
+var fragmentedWritesHeader = []byte{2, 1}
 
 // findUncutMarkers returns the markers that stay contiguous in the WAL if payload is stored in fragments.
 func findUncutMarkers(markers []marker, payload []byte, fragmentSize int) (uncut []marker) {

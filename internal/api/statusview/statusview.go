@@ -100,6 +100,8 @@ func describeFormatVersion(status *pb.ClusterStatus) string {
 	switch {
 	case version == 0:
 		return ""
+	case status.IsFinalizing:
+		return fmt.Sprintf("version %d, being finalized; every node must run the new release", version)
 	case slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool { return n.SupportedFormatVersion > version }):
 		return fmt.Sprintf("version %d, not finalized; a rollback is possible until qcommit upgrade finalize", version)
 	}

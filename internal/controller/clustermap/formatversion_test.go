@@ -20,7 +20,8 @@ func TestRecoveredMapAdoptsTheFormatVersionsOfANode(t *testing.T) {
 			2: {PreparedFormatVersion: 5, ActiveFormatVersion: reportedActive},
 		}})
 		if prepared, active := draft.GetFormatVersions(); prepared != 5 || uint32(active) != reportedActive {
-			t.Errorf("the prepared and active versions are %d and %d, expected 5 and %d", prepared, active, reportedActive)
+			t.Errorf("the prepared and active versions are %d and %d, expected 5 and %d",
+				prepared, active, reportedActive)
 		}
 	}
 }

@@ -47,8 +47,8 @@ type Input struct {
 // BuildStatus returns the status of an initialized cluster.
 func BuildStatus(input Input) *pb.ClusterStatus {
 	status := &pb.ClusterStatus{ClusterId: clustermap.FormatID(input.ClusterID), Total: &pb.PartitionUsage{}}
-	_, activeVersion := input.Map.GetFormatVersions()
-	status.FormatVersion = uint32(activeVersion)
+	preparedVersion, activeVersion := input.Map.GetFormatVersions()
+	status.FormatVersion, status.IsFinalizing = uint32(activeVersion), preparedVersion > activeVersion
 	for _, group := range input.Map.Groups {
 		partition := buildPartition(input, group)
 		if group.FirstHash == clustermap.ControllerID {

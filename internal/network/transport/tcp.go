@@ -143,7 +143,9 @@ func (t *TCP) Send(channel Channel, address string, message Message) {
 		return
 	}
 	if t.senders[channel][address] == nil {
-		created := &sender{dialer: dialer{network: t, channel: channel, address: address}, wakeup: make(chan struct{}, 1)}
+		created := &sender{
+			dialer: dialer{network: t, channel: channel, address: address}, wakeup: make(chan struct{}, 1),
+		}
 		t.senders[channel][address] = created
 		t.tasks.Go(created.run)
 	}
