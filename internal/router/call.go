@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -149,6 +150,10 @@ func (d *dispatcher) abortLocked(call *call, cause error) {
 	switch call.state {
 	case callInFlight:
 		call.abandonAttemptLocked()
+		s, target := call.attempt.stream, d.partitions.findPartition(call.hash)
+		if s.connection == nil && !slices.Contains(s.waitingPartitions, target) {
+			s.waitingPartitions = append(s.waitingPartitions, target)
+		}
 		if lastError == nil {
 			lastError = newUnavailableError("no response from %s", call.attempt.stream.address)
 		}

@@ -22,7 +22,10 @@ const (
 // failOverLocked selects another node for the partition of call, whose attempt has failed with reason.
 func (d *dispatcher) failOverLocked(call *call, reason *pb.Error) {
 	d.applyRoutesLocked(reason.Route)
-	target, failedAddress := d.partitions.findPartition(call.hash), call.attempt.stream.address
+	d.replaceLeaderLocked(d.partitions.findPartition(call.hash), call.attempt.stream.address, reason)
+}
+
+func (d *dispatcher) replaceLeaderLocked(target *partition, failedAddress string, reason *pb.Error) {
 	if target.leader != failedAddress {
 		return
 	}

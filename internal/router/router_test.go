@@ -1,15 +1,18 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -80,6 +83,37 @@ func TestRefusedPeerIsNotDialed(t *testing.T) {
 		_, err := r.ForwardQuery(context.Background(), &pb.StatRequest{SessionId: "s"})
 		if !errors.Is(err, CodeError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE)) || !strings.Contains(err.Error(), "old") {
 			t.Errorf("error = %v; expected unavailable with the reason of CheckPeer", err)
+		}
+		r.Close()
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// silentTransport records each dial, and fails it after the handshake's timeout.
+type silentTransport struct {
+	runtime   sched.Runtime
+	addresses []string
+}
+
+func (t *silentTransport) Dial(ctx context.Context, request DialRequest) (Connection, *pb.Routes, error) {
+	t.addresses = append(t.addresses, request.Address)
+	return nil, nil, cmp.Or(sched.Sleep(ctx, t.runtime, timeouts.ClientHandshake), sched.ErrTimeout)
+}
+
+func TestRareCallsWithShortTimeoutsLeaveSilentAddresses(t *testing.T) {
+	if err := simsched.New(1).Run(time.Hour, func(main *simsched.Process) {
+		transport, addresses := &silentTransport{runtime: main}, []string{"old:1", "old:2", "old:3"}
+		r := New(Options{Runtime: main, Transport: transport, Timeout: 2 * time.Second, GetRoutes: func() *pb.Routes {
+			return &pb.Routes{Routes: []*pb.Route{{LastHash: math.MaxUint64, Addresses: addresses}}}
+		}})
+		for range 4 {
+			_, _ = r.Stat(context.Background(), &pb.StatRequest{SessionId: "s"}) // No address answers.
+			addresses = []string{"new:1"}
+			_ = sched.Sleep(context.Background(), main, 3*time.Second)
+		}
+		if !slices.Contains(transport.addresses, "new:1") {
+			t.Errorf("the router has dialed %v; expected new:1 too", transport.addresses)
 		}
 		r.Close()
 	}); err != nil {

@@ -53,6 +53,9 @@ type stream struct {
 	connection    Connection
 	handshakeTime time.Duration
 
+	// waitingPartitions had a call that ended during the handshake. They fail over if the handshake fails, or calls
+	// with a shorter timeout than the handshake's would never leave a silent address.
+	waitingPartitions []*partition
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
 	inFlightCount int
@@ -219,6 +222,11 @@ func (d *dispatcher) failStreamLocked(s *stream, failure *pb.Error) {
 			d.failOverLocked(call, failure)
 			call.abandonAttemptLocked()
 			d.retryFailedAttemptLocked(call, failure)
+		}
+	}
+	if s.connection == nil && !isRefused && !d.isClosed {
+		for _, target := range s.waitingPartitions {
+			d.replaceLeaderLocked(target, s.address, failure)
 		}
 	}
 }
