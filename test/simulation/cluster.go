@@ -262,6 +262,8 @@ func (sim *simulatedCluster) startCluster() {
 	for index := range sim.settings.sessionCount {
 		sim.sessions = append(sim.sessions, &session{id: fmt.Sprintf("%c/%d", 'a'+index%3, index)})
 	}
+	// This cluster or a restored one may be finalized, and would refuse a later machine of the previous release.
+	sim.settings.oldBinaryProbability = 0
 }
 
 // startWorkload starts the clients, and a reader that has only the bucket.

@@ -86,7 +86,7 @@ func (sim *simulatedCluster) newMachine(address string) *machine {
 	return &machine{
 		sim: sim, address: address, disk: sim.newDisk(), isDiskNew: true,
 		recorder:     &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
-		hasOldBinary: sim.drawOldBinary(),
+		hasOldBinary: sim.random.drawChance(sim.settings.oldBinaryProbability),
 	}
 }
 

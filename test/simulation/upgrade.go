@@ -9,11 +9,6 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// drawOldBinary applies only to the initial machines. The cluster may be finalized, and would refuse a later one.
-func (sim *simulatedCluster) drawOldBinary() bool {
-	return sim.random.drawChance(sim.settings.oldBinaryProbability) && len(sim.machines) < sim.settings.nodeCount
-}
-
 // selectBinary makes the starting process announce the format version of the previous release, unless the machine is
 // upgraded.
 func (m *machine) selectBinary(config *node.Config) {
