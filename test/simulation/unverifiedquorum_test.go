@@ -18,7 +18,7 @@ import (
 func (s *scenario) takeSnapshotsDuringExclusion() snapshots {
 	s.takeUnrecordedSnapshots()
 	s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("")} }
-	s.sleep(time.Second)
+	s.sleep(15 * time.Second) // The maintenance appends its last edit.
 	reconnect := s.isolateMachine(s.c)
 	s.requireExclusionRecords(true, s.a, s.b)
 	saved := snapshots{}.takeSnapshots(s.a, s.b)
