@@ -15,12 +15,12 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/node/identity"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
-	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/transfer/exporter"
@@ -225,7 +225,7 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 
 // checkLineage refuses a store whose data has another origin than that of log, because versions would not compare.
 func (e *extraction) checkLineage(ctx context.Context, log *logstore.ReadOnlyStore) error {
-	_, clusterID, err := replication.ReadIdentity(log)
+	_, clusterID, err := identity.ReadIDs(log)
 	if err != nil || clusterID == 0 {
 		return err
 	}

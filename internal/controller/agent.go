@@ -38,6 +38,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -76,7 +77,7 @@ type AgentOptions struct {
 	Log        *logstore.Store
 	Store      objstore.Store
 	Network    transport.Network
-	Host       *replication.Host
+	Host       *shard.Loop
 	Partitions Partitions
 	// ReadIndexPages reads a local index file for another replica.
 	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
@@ -294,8 +295,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 }
 
 // runOnLoop returns the result of callback, which runs on the event loop.
-func runOnLoop[T any](ctx context.Context, host *replication.Host, callback func() T) (T, error) {
-	return replication.RunOnLoop(ctx, host, sched.NoTimeout, func() (T, error) { return callback(), nil })
+func runOnLoop[T any](ctx context.Context, host *shard.Loop, callback func() T) (T, error) {
+	return shard.RunOnLoop(ctx, host, sched.NoTimeout, func() (T, error) { return callback(), nil })
 }
 
 // getReportInterval keeps the controller leader's work at 500 reports per second with 1,000 nodes.

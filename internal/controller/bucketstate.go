@@ -9,7 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -58,7 +58,7 @@ type bucketFollower struct {
 	runtime       sched.Runtime
 	log           *logstore.Store
 	guard         *ownership.Guard
-	host          *replication.Host
+	host          *shard.Loop
 	partitions    Partitions
 	endpoint      *channel.Endpoint
 	views         *viewStore

@@ -6,15 +6,15 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
 )
 
 // comparisonInterval is the period at which the leader compares the nodes' latencies.
 const comparisonInterval = 2 * timeouts.AgentPollInterval
 
-func encodeLatencies(latencies replication.Latencies) *controllerpb.NodeLatency {
-	encodeSummary := func(summary replication.LatencySummary) *controllerpb.LatencySummary {
+func encodeLatencies(latencies peers.Latencies) *controllerpb.NodeLatency {
+	encodeSummary := func(summary peers.LatencySummary) *controllerpb.LatencySummary {
 		if summary.Median == 0 {
 			return nil
 		}

@@ -10,9 +10,11 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -23,7 +25,7 @@ const MinSampleTime = 450 * time.Millisecond
 type localReplicas struct {
 	nodeID     uint64
 	runtime    sched.Runtime
-	host       *replication.Host
+	host       *shard.Loop
 	partitions Partitions
 	measureCPU func() float64
 
@@ -66,7 +68,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	clusterMap, previousMap := a.getMap(), a.local.appliedMap
 	var bufferFill float64
 	var disk *pb.DiskStatus
-	var latencies replication.Latencies
+	var latencies peers.Latencies
 	var busyTime time.Duration
 	successions := a.local.successions
 	if clusterMap != previousMap {
@@ -81,7 +83,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 		}
 		bufferFill = a.options.Partitions.GetBufferUsage().Fill
 		disk = a.options.Partitions.GetDiskStatus()
-		latencies = a.options.Host.GetLatencies()
+		latencies = a.options.Host.Connections().GetLatencies()
 		busyTime = a.options.Host.GetBusyTime()
 		return a.local.readReplicas()
 	})
@@ -137,7 +139,7 @@ func (r *localReplicas) applyNodes(clusterMap *clustermap.Map) {
 		switch {
 		case !clustermap.IsExcluded(node):
 		case node.Id != r.nodeID:
-			r.host.MarkNodeRemoved(node.Id)
+			r.host.NodeState().MarkNodeRemoved(node.Id)
 		case node.State != controllerpb.NodeState_DECOMMISSIONED:
 			r.host.Fail(fmt.Errorf("%w: the cluster has removed node %016x", replication.ErrRevoked, r.nodeID))
 		}
@@ -149,7 +151,7 @@ func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replicati
 	host := r.host
 	record := clusterMap.GetGroup(group.ID())
 	for _, member := range slices.Concat(group.Membership().Members, record.GetMembership().GetMembers()) {
-		host.SetAddress(member.NodeId, clusterMap.GetMemberAddress(member))
+		host.Connections().SetAddress(member.NodeId, clusterMap.GetMemberAddress(member))
 	}
 	// A map that has not seen the replica's membership may hold a target from before that change.
 	if record == nil || record.Membership.GetIndex() < group.Membership().Index {
@@ -169,7 +171,7 @@ func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replicati
 	if record.IsSplitRequested && group.IsLeading() {
 		r.partitions.RequestSplit(record.FirstHash, record.Depth)
 	}
-	host.ObserveMembership(group.ID(), record.Membership)
+	host.GroupSet().ObserveMembership(group.ID(), record.Membership)
 }
 
 const storeWaitReason = "all replicas have restarted, so the partition needs an answer from the object store"

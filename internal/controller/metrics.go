@@ -6,7 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/status"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -67,8 +67,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) setLatencies(latencies replication.Latencies, record *clustermap.Node) {
-	setSummary := func(part string, summary replication.LatencySummary) {
+func (m *metrics) setLatencies(latencies peers.Latencies, record *clustermap.Node) {
+	setSummary := func(part string, summary peers.LatencySummary) {
 		m.latencies.WithLabelValues(part, "median").Set(summary.Median.Seconds())
 		m.latencies.WithLabelValues(part, "p90").Set(summary.P90.Seconds())
 	}

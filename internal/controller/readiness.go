@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 )
 
 var errJoining = errors.New("the node is new, and waits until every partition has three live replicas")
@@ -38,7 +39,7 @@ func (a *Agent) CheckMembership() error {
 // LocalVoters compares the node's voting replicas with what their groups need.
 type LocalVoters struct {
 	nodeID   uint64
-	host     *replication.Host
+	host     *shard.Loop
 	endpoint *channel.Endpoint
 	views    *viewStore
 }
@@ -95,7 +96,7 @@ func (v *LocalVoters) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64
 			member := group.Leader()
 			isListed := func(node *clustermap.Node) bool { return node.Id == member.NodeId }
 			if member != nil && !slices.ContainsFunc(leaders, isListed) {
-				address := v.host.GetAddress(member)
+				address := v.host.Connections().GetAddress(member)
 				leaders = append(leaders, &clustermap.Node{Id: member.NodeId, Address: address})
 			}
 		}

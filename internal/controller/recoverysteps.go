@@ -15,6 +15,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -42,7 +43,7 @@ func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, reques
 // recoveryExecutor applies the steps of recover to the node's replicas. It belongs to the agent's task.
 type recoveryExecutor struct {
 	runtime    sched.Runtime
-	host       *replication.Host
+	host       *shard.Loop
 	partitions Partitions
 	endpoint   *channel.Endpoint
 	agent      interface {
@@ -57,7 +58,7 @@ func (r *recoveryExecutor) handleForceGroups(request *message) {
 	host, loss := r.host, request.GetForceGroups()
 	host.Post(func() {
 		for _, nodeID := range loss.NodeIds {
-			host.MarkNodeRemoved(nodeID)
+			host.NodeState().MarkNodeRemoved(nodeID)
 		}
 		for _, groupID := range loss.GroupsWithoutStore {
 			if group := host.GetGroup(groupID); group != nil {
@@ -69,7 +70,7 @@ func (r *recoveryExecutor) handleForceGroups(request *message) {
 				HighestTerm: group.HighestTerm, HighestIndex: group.HighestIndex, LostNodeIDs: loss.NodeIds,
 			}
 			if group.FirstHash == GroupID {
-				host.ForceMembership(GroupID, forced)
+				host.GroupSet().ForceMembership(GroupID, forced)
 			} else {
 				r.partitions.ForcePartition(group.FirstHash, loss.Generation, forced)
 			}

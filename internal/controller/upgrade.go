@@ -13,14 +13,14 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // Upgrader applies the cluster's format version to the node. Its exported methods are safe for concurrent use.
 type Upgrader struct {
 	formats  *clusterformat.Gate
-	host     *replication.Host
+	host     *shard.Loop
 	endpoint *channel.Endpoint
 	agent    interface {
 		getMap() *clustermap.Map
@@ -33,7 +33,7 @@ func (u *Upgrader) followMap() {
 	prepared, active := u.agent.getMap().GetFormatVersions()
 	isNewer := prepared > u.formats.GetPreparedVersion() || active > u.formats.GetActiveVersion()
 	if isNewer && prepared <= u.formats.GetSupportedVersion() {
-		u.host.Post(func() { u.host.RaiseFormatVersions(prepared, active) })
+		u.host.Post(func() { u.host.Identity().RaiseFormatVersions(prepared, active, u.host.AfterSync) })
 	}
 }
 

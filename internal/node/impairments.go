@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
 )
 
 const (
@@ -34,7 +34,7 @@ type storeProbe struct {
 
 // monitorImpairments runs until the node stops.
 func (n *Node) monitorImpairments() error {
-	var previous replication.Impairments
+	var previous peers.HealthFlags
 	var logFullUntil time.Duration
 	for sched.Sleep(n.ctx, n.config.Runtime, impairmentCheckInterval) == nil {
 		n.checkReadLatency()
@@ -43,17 +43,18 @@ func (n *Node) monitorImpairments() error {
 			logFullUntil = n.config.Runtime.Elapsed() + fullLogHoldTime
 		}
 		if n.config.Runtime.Elapsed() < logFullUntil {
-			current |= replication.ImpairedLog
+			current |= peers.FullLog
 		}
 		if current != previous {
 			n.config.Logger.Warn("the node's impairments changed", "disk_error", n.getDiskError(),
-				"is_store_failing", current&replication.ImpairedStore != 0,
-				"is_wal_full", current&replication.ImpairedLog != 0)
+				"is_store_failing", current&peers.FailingStore != 0,
+				"is_wal_full", current&peers.FullLog != 0)
 		}
 		previous = current
-		n.trees.SetStoreImpaired(current&replication.ImpairedStore != 0)
+		n.trees.SetStoreImpaired(current&peers.FailingStore != 0)
 		n.host.Post(func() {
-			if n.host.UpdateImpairments(current)&replication.ImpairedStore != 0 || n.partitionShard.SuspectsStore() {
+			n.host.NodeState().SetHealthFlags(current)
+			if n.host.Connections().CompareHealth()&peers.FailingStore != 0 || n.partitionShard.SuspectsStore() {
 				n.storeProbe.signal.Notify()
 			}
 		})
@@ -61,13 +62,13 @@ func (n *Node) monitorImpairments() error {
 	return nil
 }
 
-func (n *Node) measureImpairments() (impairments replication.Impairments) {
+func (n *Node) measureImpairments() (impairments peers.HealthFlags) {
 	if n.getDiskError() != nil {
-		impairments |= replication.ImpairedFiles
+		impairments |= peers.FailingFiles
 	}
 	startTime := time.Duration(n.storeProbe.startTime.Load())
 	if startTime != 0 && n.config.Runtime.Elapsed()-startTime >= storeProbeTimeout {
-		impairments |= replication.ImpairedStore
+		impairments |= peers.FailingStore
 	}
 	return impairments
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -60,7 +61,7 @@ type Node struct {
 	scheduler      *pacing.Scheduler
 	trees          *tree.IndexStore
 	spillTables    *spillindex.TableStore
-	host           *replication.Host
+	host           *shard.Loop
 	formats        *clusterformat.Gate
 	partitions     *partition.Manager
 	partitionShard *partition.Shard
@@ -148,14 +149,7 @@ func (n *Node) open() (err error) {
 		GetNodeID: func() uint64 { return n.host.NodeID() }, GetClusterID: func() uint64 { return n.host.ClusterID() },
 		StopNode: func(err error) { n.host.Post(func() { n.host.Fail(err) }) },
 	})
-	n.host, err = replication.NewHost(replication.Options{
-		Formats:   n.formats,
-		Scheduler: n.scheduler,
-		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Address: c.Address, Logger: c.Logger,
-		Registerer: c.Registerer, Signal: signal, Verifier: n.verifier,
-		Tombstones: rollback.NewTombstones(n.ctx, c.Runtime, n.tasks, store),
-	})
-	if err != nil {
+	if err := n.openLoop(store, signal); err != nil {
 		return err
 	}
 	if err := n.openCaches(store); err != nil {
@@ -312,7 +306,7 @@ func (n *Node) Leaderships() *backend.Leaderships { return n.partitions.GetLeade
 func (n *Node) Agent() *controller.Agent { return n.agent }
 
 // Host returns the node's event loop.
-func (n *Node) Host() *replication.Host { return n.host }
+func (n *Node) Host() *shard.Loop { return n.host }
 
 // Log returns the node's log.
 func (n *Node) Log() *logstore.Store { return n.log }
@@ -331,7 +325,7 @@ func (n *Node) Stop() error {
 
 // queryLoop returns the result of query, which runs on the event loop.
 func (n *Node) queryLoop(query func() error) error {
-	_, err := replication.RunOnLoop(n.ctx, n.host, loopTimeout, func() (any, error) { return nil, query() })
+	_, err := shard.RunOnLoop(n.ctx, n.host, loopTimeout, func() (any, error) { return nil, query() })
 	if errors.Is(err, sched.ErrTimeout) {
 		return errUnresponsive
 	}

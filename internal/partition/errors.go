@@ -20,10 +20,10 @@ func (s *Shard) newNotLeaderError(hash uint64) *pb.Error {
 	}
 	err.Route = &pb.Route{FirstHash: p.state.Group.ID(), LastHash: p.state.Manifest.LastHash}
 	for _, member := range p.state.Group.GetSuccession() {
-		err.Route.Addresses = append(err.Route.Addresses, s.host.GetAddress(member))
+		err.Route.Addresses = append(err.Route.Addresses, s.host.Connections().GetAddress(member))
 	}
 	if leader := p.state.Group.GetExpectedLeader(); leader != nil {
-		err.Route.LeaderAddress = s.host.GetAddress(leader)
+		err.Route.LeaderAddress = s.host.Connections().GetAddress(leader)
 	} else {
 		err.Message = fmt.Sprintf("partition %016x has no leader", p.state.Group.ID())
 	}

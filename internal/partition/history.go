@@ -18,7 +18,7 @@ func (s *Shard) ForcePartition(firstHash, generation uint64, forced replication.
 		logentry.EncodeRecovery(generation, s.node.Runtime.Uint64()), logentry.AppendHeader(nil, logentry.Seal),
 	}
 	forced.StateIndex = p.state.Manifest.LogIndex
-	s.host.ForceMembership(firstHash, forced)
+	s.host.GroupSet().ForceMembership(firstHash, forced)
 }
 
 // hasUnpublishedGeneration is true while a late manifest of the lost replicas could still stop the partition.

@@ -19,6 +19,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -28,7 +29,7 @@ import (
 type Shard struct {
 	manager *Manager
 	node    *replica.Node
-	host    *replication.Host
+	host    *shard.Loop
 	index   int
 	// partitions is sorted by first hash.
 	partitions []*partition
@@ -46,7 +47,7 @@ type Shard struct {
 }
 
 // NewShard returns a Shard for the event loop of host. It deletes those of tables that none of its replicas adopts.
-func (m *Manager) NewShard(host *replication.Host, tables []*spillindex.Table) *Shard {
+func (m *Manager) NewShard(host *shard.Loop, tables []*spillindex.Table) *Shard {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s := &Shard{manager: m, node: m.node, host: host, index: len(m.summaries)}

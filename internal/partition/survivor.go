@@ -12,7 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
@@ -41,7 +41,7 @@ func (p *partition) newUnappliedLog() *unappliedLog {
 // log, as the survivor of a recovery does. The length of the log does not decide that: a deposed leader
 // has entries of its own term at the indexes of its successor's edits. Any task may call it.
 func (s *Shard) CompareLogWithBucket(ctx context.Context, firstHash uint64) error {
-	unapplied, err := replication.RunOnLoop(ctx, s.host, sched.NoTimeout, func() (*unappliedLog, error) {
+	unapplied, err := shard.RunOnLoop(ctx, s.host, sched.NoTimeout, func() (*unappliedLog, error) {
 		p := s.findPartition(firstHash)
 		if p == nil || p.state.Group.ID() != firstHash {
 			return nil, fmt.Errorf("%w: it has no state", ErrLogBehindBucket)

@@ -61,7 +61,7 @@ func (b *barriers) addBarrier(callback func(isConfirmed bool)) {
 
 func (b *barriers) holdBarrier(callback func(isConfirmed bool)) {
 	if len(b.held.callbacks) == 0 {
-		b.held.deadline = b.host.Now() + maxHoldTime
+		b.held.deadline = b.host.Now() + timeouts.ElectionHold
 	}
 	b.held.callbacks = append(b.held.callbacks, callback)
 }

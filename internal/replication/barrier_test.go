@@ -68,7 +68,7 @@ func TestBarrierWaitsForAnElectionUpToTheHoldTime(t *testing.T) {
 	f, b := newBarrierFixture(t)
 	f.isLeading, f.hasElection = false, true
 	f.addBarrier("expired")
-	f.now += maxHoldTime - 1
+	f.now += timeouts.ElectionHold - 1
 	b.releaseHeldBarriers()
 	f.requireCalls(t)
 	f.now++

@@ -6,38 +6,16 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/node/buffer"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
-
-// maxCatchUpTime is when a paced follower has been offered the whole log.
-const maxCatchUpTime = 20 * time.Second
-
-// catchUpWindow limits the delayed appends of all groups to one node, in each timeouts.TickInterval, to half of the
-// free space that the node has reported, as other leaders send too. Its next report would come too late to stop them.
-type catchUpWindow struct {
-	endTime  time.Duration
-	freeFill float64
-}
-
-// reserveSpace reports whether an append that takes fill of the buffer may leave. The first of each
-// interval always may, because it can be the one that releases the buffer.
-func (w *catchUpWindow) reserveSpace(now time.Duration, reportedFill, fill float64) bool {
-	if now >= w.endTime {
-		*w = catchUpWindow{endTime: now + timeouts.TickInterval, freeFill: (buffer.FullFill - reportedFill) / 2}
-	} else if w.freeFill < fill {
-		return false
-	}
-	w.freeFill -= fill
-	return true
-}
 
 // catchUp delays the appends to a lagging follower that the quorum does not need. At full speed they
 // would take the processors and the connections from commits. To raft this is a slow network, and its
 // limit on bytes in flight bounds the queue.
 //
-// The follower advances twice as fast as the leader, or faster if that would exceed maxCatchUpTime. Beyond that
+// The follower advances twice as fast as the leader, or faster if that would exceed timeouts.CatchUp. Beyond that
 // guaranteed progress, all groups share what the node's pacing.Scheduler admits.
 type catchUp struct {
 	queue []*raftpb.Message
@@ -60,7 +38,7 @@ func (c *catchUp) addMessage(message *raftpb.Message, now time.Duration, applied
 // isDue reports whether the first queued append must leave for the guaranteed progress.
 func (c *catchUp) isDue(now time.Duration, appliedIndex uint64) bool {
 	elapsed, newCount := (now - c.startTime).Seconds(), appliedIndex-c.startAppliedIndex
-	scheduledCount := uint64(float64(c.startAppliedIndex-c.startIndex) * elapsed / maxCatchUpTime.Seconds())
+	scheduledCount := uint64(float64(c.startAppliedIndex-c.startIndex) * elapsed / timeouts.CatchUp.Seconds())
 	return c.queue[0].GetIndex() <= c.startIndex+newCount+max(newCount, scheduledCount)
 }
 
@@ -95,7 +73,7 @@ func (t *followerTracker) sendThrottledAppends() {
 			continue
 		}
 		c := &f.catchUp
-		for len(c.queue) > 0 && (!f.isPaced || t.admitAppend(c, t.host.getMemberPeer(member))) {
+		for len(c.queue) > 0 && (!f.isPaced || t.admitAppend(c, t.host.GetMemberPeer(member))) {
 			t.group.send(c.queue[0])
 			c.queue = slices.Delete(c.queue, 0, 1)
 		}
@@ -104,12 +82,12 @@ func (t *followerTracker) sendThrottledAppends() {
 }
 
 // admitAppend reports whether the first queued append may leave for p, and then charges it.
-func (t *followerTracker) admitAppend(c *catchUp, p *peer) bool {
+func (t *followerTracker) admitAppend(c *catchUp, p *peers.Peer) bool {
 	size := 0
 	for _, entry := range c.queue[0].GetEntries() {
 		size += len(entry.GetData())
 	}
-	scheduler := t.host.getScheduler()
+	scheduler := t.host.GetScheduler()
 	if !c.isDue(t.host.Now(), t.appliedIndex) {
 		return scheduler.TryAcquire(pacing.CatchUp, int64(size)) && t.reserveFollowerSpace(p, size)
 	}
@@ -121,12 +99,12 @@ func (t *followerTracker) admitAppend(c *catchUp, p *peer) bool {
 }
 
 // reserveFollowerSpace assumes that the buffer of p has the size of this node's.
-func (t *followerTracker) reserveFollowerSpace(p *peer, size int) bool {
+func (t *followerTracker) reserveFollowerSpace(p *peers.Peer, size int) bool {
 	bufferLimit := t.buffer.GetBufferLimit()
 	if bufferLimit == 0 {
 		return true
 	}
-	return p.catchUpWindow.reserveSpace(t.host.Now(), p.bufferLevel.Fill, float64(size)/float64(bufferLimit))
+	return p.CatchUpWindow.ReserveSpace(t.host.Now(), p.BufferLevel.Fill, float64(size)/float64(bufferLimit))
 }
 
 // updatePacedFollowers runs on each tick. hasQuorum says that the current followers suffice. No quorum
@@ -135,7 +113,7 @@ func (t *followerTracker) updatePacedFollowers(hasQuorum bool) {
 	for _, member := range t.membership.Members {
 		if f := t.byReplicaID[member.ReplicaId]; f != nil {
 			f.isPaced = (hasQuorum || member.IsLearner) && !f.isCurrent
-			f.catchUp.isStarted = f.catchUp.isStarted && f.isPaced && t.host.getMemberPeer(member).isLive(t.host.Now())
+			f.catchUp.isStarted = f.catchUp.isStarted && f.isPaced && t.host.GetMemberPeer(member).IsLive(t.host.Now())
 		}
 	}
 	t.sendThrottledAppends()

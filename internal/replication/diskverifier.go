@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Host.Run returns these errors.
+// These errors stop the node.
 var (
 	// ErrOldDisk means that the disk lacks writes that this node once reported as synced.
 	ErrOldDisk = errors.New("the data directory is older than a position that this node reported")

@@ -8,15 +8,12 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-const (
-	// maxBackoffShift limits both delays to 16 times their initial value.
-	maxBackoffShift = 4
-	// unreadyCampaignDelay is how long a replica that could not serve leaves elections to the others.
-	unreadyCampaignDelay = 2 * time.Second
-)
+// maxBackoffShift limits both delays to 16 times their initial value.
+const maxBackoffShift = 4
 
 // election decides when a replica campaigns. Followers never tick raft: its timer draws from an
 // unseeded source and cannot react to a closed connection.
@@ -57,12 +54,12 @@ type contacts []contact
 
 type contact struct {
 	replicaID uint64
-	peer      *peer
+	peer      *peers.Peer
 }
 
 const maxContactCount = 8
 
-func (c contacts) find(replicaID uint64) *peer {
+func (c contacts) find(replicaID uint64) *peers.Peer {
 	for _, entry := range c {
 		if entry.replicaID == replicaID {
 			return entry.peer
@@ -71,7 +68,7 @@ func (c contacts) find(replicaID uint64) *peer {
 	return nil
 }
 
-func (c *contacts) record(replicaID uint64, p *peer) {
+func (c *contacts) record(replicaID uint64, p *peers.Peer) {
 	if c.find(replicaID) == nil {
 		*c = append(*c, contact{replicaID, p})
 		*c = slices.Delete(*c, 0, max(0, len(*c)-maxContactCount))
@@ -102,7 +99,7 @@ func (e *election) extendDeadline(delay time.Duration) {
 
 // getBackoff returns a random delay of one to two times base, doubled attemptCount times.
 func (e *election) getBackoff(base time.Duration, attemptCount int) time.Duration {
-	return e.host.drawDelay(base << min(attemptCount, maxBackoffShift))
+	return e.host.DrawDelay(base << min(attemptCount, maxBackoffShift))
 }
 
 // getVoteTimeout allows for the queues of a saturated member, behind which each attempt would otherwise expire.
@@ -112,7 +109,7 @@ func (e *election) getVoteTimeout() time.Duration {
 		if member.ReplicaId == e.replicaID {
 			continue
 		}
-		roundTrip := e.host.getMemberPeer(member).roundTrips.getNewestLatency(e.host.Now())
+		roundTrip := e.host.GetMemberPeer(member).RoundTrips.GetNewestLatency(e.host.Now())
 		if roundTrip <= timeouts.LeaderSilence {
 			timeout = max(timeout, 2*roundTrip)
 		}
@@ -120,14 +117,14 @@ func (e *election) getVoteTimeout() time.Duration {
 	return timeout
 }
 
-func (e *election) recordMessage(sender *peer, message *raftpb.Message) {
+func (e *election) recordMessage(sender *peers.Peer, message *raftpb.Message) {
 	if message.GetTerm() < e.term {
 		return
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		e.campaignCount, e.voteCount, e.successorID = 0, 0, 0
-		e.deadline = e.host.Now() + getSilenceTimeout(sender.isIdle)
+		e.deadline = e.host.Now() + peers.GetSilenceTimeout(sender.IsIdle)
 	case raftpb.MsgForgetLeader:
 		if e.state != raft.StateLeader {
 			e.startTimer(message.GetFrom())
@@ -218,8 +215,8 @@ func (e *election) handleTimeout() {
 	// The reports tell a replica that was removed, and let a pending rejoin check pass.
 	e.group.queryMembers()
 	self := findMember(e.membership, e.replicaID)
-	isEligible := e.group.isReady() && !e.host.refusesLeadership() ||
-		e.host.Now()-e.leaderlessSince > unreadyCampaignDelay
+	isEligible := e.group.isReady() && !e.host.RefusesLeadership() ||
+		e.host.Now()-e.leaderlessSince > timeouts.UnreadyCampaignDelay
 	if self != nil && !self.IsLearner && isEligible && e.group.mayVote(e.term+1, e.group.getLogEnd()) {
 		e.group.failOnError(e.node.Campaign())
 		e.group.Wake()

@@ -10,15 +10,17 @@ import (
 )
 
 const (
+	// FrameEntryLimit is the size of entries and snapshots at which a frame is sent before the iteration ends.
+	FrameEntryLimit = 1 << 20
 	// MaxEntrySize bounds the data of a proposal. The largest one is an unfragmented commit of 16 MiB.
 	MaxEntrySize = 17 << 20
 	// MaxStateSize bounds the state of a checkpoint and any entry that a peer has ever received. A frame has
-	// one such message after less than frameEntryLimit bytes of others.
+	// one such message after less than FrameEntryLimit bytes of others.
 	MaxStateSize = 64 << 20
 )
 
 // This fails to compile unless the transport carries the largest frame with as much again for its other fields.
-const _ = uint(transport.MaxMessageSize - MaxStateSize - 2*frameEntryLimit)
+const _ = uint(transport.MaxMessageSize - MaxStateSize - 2*FrameEntryLimit)
 
 // ClearUndeliverableEntries empties the uncommitted entries above MaxStateSize. A release without
 // MaxEntrySize could propose such a manifest edit, after which its group committed nothing.

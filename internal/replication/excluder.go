@@ -6,18 +6,11 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication/rejoin"
 )
-
-// exclusionHost is what an excluder uses of the Host.
-type exclusionHost interface {
-	nodeView
-	AfterSync(callback func())
-	getFrame(p *peer, isUrgent bool) *rpb.Frame
-	noteActivity()
-}
 
 // startPhase is the progress toward the start of an exclusion.
 type startPhase uint8
@@ -35,7 +28,7 @@ const (
 // starts and ends, and supplies the messages, the record in the WAL and the tombstone. See journal/exclusions.md.
 type excluder struct {
 	*replicaState
-	host    exclusionHost
+	host    Host
 	options *Options
 	group   interface {
 		Wake()
@@ -108,7 +101,7 @@ func (e *excluder) dropsMessages(replicaID uint64) bool {
 }
 
 func (e *excluder) isLive(member *rpb.Member) bool {
-	return member != nil && e.host.getMemberPeer(member).isLive(e.host.Now())
+	return member != nil && e.host.GetMemberPeer(member).IsLive(e.host.Now())
 }
 
 // getMembers returns nil for a replica of the exclusion that has left the group.
@@ -145,8 +138,8 @@ func (e *excluder) tick() {
 	}
 	if silent, partner := e.findSilentVoter(); silent != nil {
 		// After a pause or an isolation of this node, the other voters do not return at the same instant.
-		silenceStart := max(e.host.getMemberPeer(silent).keepalives.lastReceive, e.host.getMemberPeer(partner).contactStart)
-		isShutdown := e.host.refusesLeadership() || e.host.getMemberPeer(silent).refusesLeadership
+		silenceStart := max(e.host.GetMemberPeer(silent).Keepalives.LastReceive, e.host.GetMemberPeer(partner).ContactStart)
+		isShutdown := e.host.RefusesLeadership() || e.host.GetMemberPeer(silent).RefusesLeadership
 		if isShutdown || e.host.Now()-silenceStart >= timeouts.ExclusionSilence {
 			e.requestStart()
 		}
@@ -173,9 +166,9 @@ func (e *excluder) startIfRequested() {
 	e.startPhase = startUnrequested
 	if silent, partner := e.findSilentVoter(); silent != nil && e.mayStart() {
 		logEnd := e.group.getLogEnd().toRejoinLogEnd()
-		e.exclusion.Start(e.host.generateID(), silent.ReplicaId, partner.ReplicaId, e.term, logEnd)
+		e.exclusion.Start(e.host.GenerateID(), silent.ReplicaId, partner.ReplicaId, e.term, logEnd)
 		e.logger.Info("excluding a silent voter", "address", e.host.GetAddress(silent))
-		e.host.noteActivity()
+		e.host.NoteActivity()
 		e.sendRequest()
 	}
 }
@@ -199,14 +192,14 @@ func (e *excluder) endIfObsolete() {
 // voter that follows the partner sends this replica nothing, but a restarted one sends a query at once.
 func (e *excluder) isRecordNeeded() bool {
 	excluded, partner := e.getMembers()
-	isNewContact := e.host.Now()-e.host.getMemberPeer(excluded).contactStart < timeouts.ExclusionSilence
+	isNewContact := e.host.Now()-e.host.GetMemberPeer(excluded).ContactStart < timeouts.ExclusionSilence
 	return e.metadata.Exclusion != nil && !e.progress.hasExcludedVoterPassed &&
 		(e.progress.isExcludedVoterPending || isNewContact || !e.isLive(partner))
 }
 
 // noteContact takes a query or a Raft message from p, so that a voter that has returned need not wait for a tick.
-func (e *excluder) noteContact(p *peer, hasPassedCheck bool) {
-	if excluded, _ := e.getMembers(); excluded.GetNodeId() == p.nodeID {
+func (e *excluder) noteContact(p *peers.Peer, hasPassedCheck bool) {
+	if excluded, _ := e.getMembers(); excluded.GetNodeId() == p.NodeID {
 		e.progress.isExcludedVoterPending, e.progress.hasExcludedVoterPassed = !hasPassedCheck, hasPassedCheck
 		e.endIfObsolete()
 	}
@@ -218,7 +211,7 @@ func (e *excluder) endExclusion() {
 	}
 	e.exclusion.End()
 	e.progress.tombstoneTime = e.host.Now() + timeouts.ExclusionSilence
-	e.host.noteActivity()
+	e.host.NoteActivity()
 	e.storeRecord()
 	e.runAfterSync(e.sendRequest)
 }
@@ -252,14 +245,14 @@ func (e *excluder) runAfterSync(callback func()) {
 
 // mayReportTo is false for the partner until the disk's record is certain. Any other node gets syncedRecord, because
 // an unsynced change has had no effect yet, and a stalled disk must not keep the third voter from rejoining.
-func (e *excluder) mayReportTo(p *peer) bool {
+func (e *excluder) mayReportTo(p *peers.Peer) bool {
 	_, partner := e.getMembers()
-	return e.unsyncedCount == 0 || partner.GetNodeId() != p.nodeID
+	return e.unsyncedCount == 0 || partner.GetNodeId() != p.NodeID
 }
 
-func (e *excluder) sendMessage(p *peer, message *rpb.ExclusionMessage) {
+func (e *excluder) sendMessage(p *peers.Peer, message *rpb.ExclusionMessage) {
 	message.GroupId, message.From = e.log.ID(), e.replicaID
-	frame := e.host.getFrame(p, true)
+	frame := e.host.GetFrame(p, true)
 	frame.ExclusionMessages = append(frame.ExclusionMessages, message)
 }
 
@@ -267,7 +260,7 @@ func (e *excluder) sendMessage(p *peer, message *rpb.ExclusionMessage) {
 func (e *excluder) sendRequest() {
 	_, partner := e.getMembers()
 	if offer, exists := e.exclusion.GetOffer(); exists && partner != nil && !e.progress.isStoredByPartner {
-		e.sendMessage(e.host.getMemberPeer(partner), &rpb.ExclusionMessage{
+		e.sendMessage(e.host.GetMemberPeer(partner), &rpb.ExclusionMessage{
 			Type: rpb.ExclusionMessage_OFFER, Id: offer.ID, PartnerId: offer.PartnerID,
 			ExcludedReplicaId: offer.Excluded,
 			Term:              offer.Term, LastTerm: offer.LogEnd.Term, LastIndex: offer.LogEnd.Index,
@@ -278,7 +271,7 @@ func (e *excluder) sendRequest() {
 	}
 	if partner != nil {
 		request := &rpb.ExclusionMessage{Type: rpb.ExclusionMessage_END_REQUEST, Id: e.exclusion.GetID()}
-		e.sendMessage(e.host.getMemberPeer(partner), request)
+		e.sendMessage(e.host.GetMemberPeer(partner), request)
 	}
 	if !e.progress.isWritingTombstone && (!e.isLive(partner) || e.host.Now() >= e.progress.tombstoneTime) {
 		e.writeTombstone(e.exclusion.GetID())
@@ -308,7 +301,7 @@ func (e *excluder) readmitVoter(id uint64) {
 	}
 }
 
-func (e *excluder) handleMessage(p *peer, message *rpb.ExclusionMessage) {
+func (e *excluder) handleMessage(p *peers.Peer, message *rpb.ExclusionMessage) {
 	_, partnerID := e.exclusion.GetReplicas()
 	switch message.Type {
 	case rpb.ExclusionMessage_OFFER:
@@ -328,7 +321,7 @@ func (e *excluder) handleMessage(p *peer, message *rpb.ExclusionMessage) {
 	}
 }
 
-func (e *excluder) handleOffer(p *peer, message *rpb.ExclusionMessage) {
+func (e *excluder) handleOffer(p *peers.Peer, message *rpb.ExclusionMessage) {
 	previous, hasOffer := e.exclusion.GetOffer()
 	if !hasOffer {
 		if record := e.exclusion.GetRecord(); record.Partner == message.From && record.PartnerID != message.Id {
@@ -354,7 +347,7 @@ func (e *excluder) handleOffer(p *peer, message *rpb.ExclusionMessage) {
 }
 
 // acceptReport reports whether the rejoin check may use report. Otherwise it asks the sender to end its exclusion.
-func (e *excluder) acceptReport(p *peer, report *rpb.ReplicaReport) bool {
+func (e *excluder) acceptReport(p *peers.Peer, report *rpb.ReplicaReport) bool {
 	isAccepted := e.exclusion.AcceptsReport(e.replicaID, report.ReplicaId, decodeExclusionRecord(report.Exclusion))
 	if !isAccepted {
 		e.sendMessage(p, &rpb.ExclusionMessage{Type: rpb.ExclusionMessage_END_REQUEST})

@@ -6,11 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-)
-
-const (
-	// maxHoldTime bounds the wait of a request for an election, up to the next tick.
-	maxHoldTime = 250 * time.Millisecond
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // isElectionExpected reports whether a replica that is not leading may soon lead or know another leader.
@@ -19,14 +15,14 @@ func (g *Group) isElectionExpected() bool {
 	case g.isClosed || g.isLeading:
 		return false
 	case leader != nil && g.state != raft.StateLeader:
-		return g.host.isKeepaliveOverdue(g.host.getMemberPeer(leader))
+		return g.host.GetMemberPeer(leader).Keepalives.IsOverdue(g.host.Now())
 	}
-	return g.host.now < g.election.expectedEnd
+	return g.host.Now() < g.election.expectedEnd
 }
 
 // ShouldHoldRequest reports whether a request that arrived at arrivedAt should still wait for an election.
 func (g *Group) ShouldHoldRequest(arrivedAt time.Duration) bool {
-	return g.isElectionExpected() && g.host.now < arrivedAt+maxHoldTime
+	return g.isElectionExpected() && g.host.Now() < arrivedAt+timeouts.ElectionHold
 }
 
 // GetExpectedLeader returns the leader, or else the other replica that has this one's vote in a running election, or

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -22,7 +23,7 @@ type fixture struct {
 	replicaState
 	SmallState
 	now           time.Duration
-	peers         map[uint64]*peer
+	peers         map[uint64]*peers.Peer
 	removedNodeID uint64
 	calls         []string
 	scheduler     *pacing.Scheduler
@@ -38,7 +39,7 @@ func (c fixtureClock) Elapsed() time.Duration { return *c.now }
 
 // newFixture returns a replica of the voters 1, 2 and 3, whose log ends at index 10 in the current term 5.
 func newFixture(t *testing.T, replicaID uint64) *fixture {
-	f := &fixture{now: time.Hour, peers: map[uint64]*peer{}}
+	f := &fixture{now: time.Hour, peers: map[uint64]*peers.Peer{}}
 	f.replicaID, f.term, f.appliedIndex = replicaID, 5, 10
 	f.scheduler = pacing.NewScheduler(fixtureClock{now: &f.now})
 	f.membership = &rpb.Membership{}
@@ -64,7 +65,7 @@ func newFixture(t *testing.T, replicaID uint64) *fixture {
 func (f *fixture) addMember(id uint64) *rpb.Member {
 	member := &rpb.Member{ReplicaId: id, NodeId: id}
 	f.membership.Members = append(f.membership.Members, member)
-	f.peers[id] = &peer{nodeID: id, isConnected: true, liveUntil: math.MaxInt64}
+	f.peers[id] = &peers.Peer{NodeID: id, IsConnected: true, LiveUntil: math.MaxInt64}
 	return member
 }
 
@@ -85,23 +86,23 @@ func (f *fixture) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Me
 	f.calls = append(f.calls, fmt.Sprint(changeType, " ", member.NodeId))
 }
 
-func (f *fixture) Now() time.Duration                         { return f.now }
-func (f *fixture) isNodeRemoved(nodeID uint64) bool           { return nodeID == f.removedNodeID }
-func (f *fixture) NodeID() uint64                             { return f.replicaID }
-func (f *fixture) GetAddress(member *rpb.Member) string       { return fmt.Sprint("node-", member.NodeId) }
-func (f *fixture) Wake()                                      {}
-func (f *fixture) getMemberPeer(member *rpb.Member) *peer     { return f.peers[member.NodeId] }
-func (f *fixture) getScheduler() *pacing.Scheduler            { return f.scheduler }
-func (f *fixture) refusesLeadership() bool                    { return false }
-func (f *fixture) drawDelay(base time.Duration) time.Duration { return base }
-func (f *fixture) generateID() uint64                         { return 4 }
-func (f *fixture) getLogEnd() logEnd                          { return logEnd{5, 10} }
-func (f *fixture) mayVote(uint64, logEnd) bool                { return true }
-func (f *fixture) isReady() bool                              { return true }
-func (f *fixture) query(*peer)                                {}
-func (f *fixture) queryMembers()                              {}
-func (f *fixture) failOnError(err error) bool                 { return err == nil }
-func (f *fixture) Post(callback func())                       { callback() }
+func (f *fixture) Now() time.Duration                           { return f.now }
+func (f *fixture) IsNodeRemoved(nodeID uint64) bool             { return nodeID == f.removedNodeID }
+func (f *fixture) NodeID() uint64                               { return f.replicaID }
+func (f *fixture) GetAddress(member *rpb.Member) string         { return fmt.Sprint("node-", member.NodeId) }
+func (f *fixture) Wake()                                        {}
+func (f *fixture) GetMemberPeer(member *rpb.Member) *peers.Peer { return f.peers[member.NodeId] }
+func (f *fixture) GetScheduler() *pacing.Scheduler              { return f.scheduler }
+func (f *fixture) RefusesLeadership() bool                      { return false }
+func (f *fixture) DrawDelay(base time.Duration) time.Duration   { return base }
+func (f *fixture) GenerateID() uint64                           { return 4 }
+func (f *fixture) getLogEnd() logEnd                            { return logEnd{5, 10} }
+func (f *fixture) mayVote(uint64, logEnd) bool                  { return true }
+func (f *fixture) isReady() bool                                { return true }
+func (f *fixture) query(*peers.Peer)                            {}
+func (f *fixture) queryMembers()                                {}
+func (f *fixture) failOnError(err error) bool                   { return err == nil }
+func (f *fixture) Post(callback func())                         { callback() }
 
 // fixedVerifier is a DiskVerifier, and a store without tombstones.
 type fixedVerifier struct {

@@ -10,6 +10,7 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/node/buffer"
+	"github.com/qcommit/qcommit/internal/node/peers"
 )
 
 // lagTicks is the age, in ticks, of the commit index that a current follower has reached.
@@ -22,7 +23,7 @@ type followerTracker struct {
 	buffer EntryBuffer
 	group  interface {
 		send(message *raftpb.Message)
-		query(p *peer)
+		query(p *peers.Peer)
 	}
 
 	byReplicaID map[uint64]*follower
@@ -117,7 +118,7 @@ func (t *followerTracker) tick() {
 		f.lastAppendStart = 0
 		f.isReplicating = progress.State == tracker.StateReplicate
 		f.isCurrent = f.isReplicating && progress.Match >= t.commitHistory[0] &&
-			t.host.getMemberPeer(member).isLive(t.host.Now())
+			t.host.GetMemberPeer(member).IsLive(t.host.Now())
 		t.hasLaggingVoter = t.hasLaggingVoter || !f.isCurrent && !member.IsLearner
 		if progress.State == tracker.StateSnapshot {
 			snapshotRecipients = append(snapshotRecipients, replicaID)
@@ -142,7 +143,7 @@ func (t *followerTracker) updateWithheldFollowers() {
 			continue
 		}
 		f.isWithheld = false
-		level := t.host.getMemberPeer(member).bufferLevel
+		level := t.host.GetMemberPeer(member).BufferLevel
 		if level.ExceedsFill(buffer.MaxFollowerFill) || level.ExceedsFill(buffer.FullFill) && !f.isCurrent {
 			fullMembers = append(fullMembers, member)
 		}
@@ -168,22 +169,7 @@ func (t *followerTracker) queryUnreadyFollowers() {
 		case !f.isCurrent:
 			f.readyAt = 0
 		case f.readyAt == 0:
-			t.group.query(t.host.getMemberPeer(member))
-		}
-	}
-}
-
-// setPeerLevel withholds entries as soon as p is full, instead of at the next tick.
-func (h *Host) setPeerLevel(p *peer, level buffer.Level) {
-	previous := p.bufferLevel
-	p.bufferLevel = level
-	hasPassed := func(fill float64) bool { return level.ExceedsFill(fill) && !previous.ExceedsFill(fill) }
-	if !hasPassed(buffer.FullFill) && !hasPassed(buffer.MaxFollowerFill) {
-		return
-	}
-	for _, group := range h.sortedGroups {
-		if group.state == raft.StateLeader {
-			group.followers.updateWithheldFollowers()
+			t.group.query(t.host.GetMemberPeer(member))
 		}
 	}
 }
@@ -193,8 +179,8 @@ func (g *Group) GetQuorumLevel() buffer.Level {
 	levels := make([]buffer.Level, 0, 4)
 	for _, member := range g.membership.Members {
 		if member.ReplicaId != g.replicaID && !member.IsLearner {
-			if p := g.host.getMemberPeer(member); p.isLive(g.host.now) {
-				levels = append(levels, p.bufferLevel)
+			if p := g.host.GetMemberPeer(member); p.IsLive(g.host.Now()) {
+				levels = append(levels, p.BufferLevel)
 			}
 		}
 	}
@@ -209,7 +195,7 @@ func (g *Group) GetQuorumLevel() buffer.Level {
 func (g *Group) HasVoterWithFullIndex() bool {
 	for _, member := range g.membership.Members {
 		if member.ReplicaId != g.replicaID && !member.IsLearner {
-			if p := g.host.getMemberPeer(member); p.isIndexFull && p.isLive(g.host.now) {
+			if p := g.host.GetMemberPeer(member); p.IsIndexFull && p.IsLive(g.host.Now()) {
 				return true
 			}
 		}

@@ -28,7 +28,7 @@ func TestFullFollowerGetsEntriesOnlyIfTheQuorumNeedsIt(t *testing.T) {
 	for _, isOtherCurrent := range []bool{true, false} {
 		f, followers := newLeaderTracker(t)
 		followers.getFollower(2).isCurrent = isOtherCurrent
-		f.peers[3].bufferLevel.Fill = buffer.MaxFollowerFill + 0.01
+		f.peers[3].BufferLevel.Fill = buffer.MaxFollowerFill + 0.01
 		followers.updateWithheldFollowers()
 		if isDropped := followers.shouldDrop(newAppend(3, 10, 1)); isDropped != isOtherCurrent {
 			t.Errorf("isDropped is %t while isOtherCurrent is %t", isDropped, isOtherCurrent)

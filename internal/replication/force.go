@@ -27,12 +27,12 @@ type ForcedLog struct {
 // ForceMembership makes the local replica, which may be a learner, the only member of its group. That commits its
 // whole log. The new entries are above all indexes in forced, so that no index has two meanings. It does nothing
 // if the replica knows a membership after forced.HighestIndex, such as that of an earlier call.
-func (h *Host) ForceMembership(groupID uint64, forced ForcedLog) {
-	if g := h.groups[groupID]; g != nil {
+func (s *GroupSet) ForceMembership(groupID uint64, forced ForcedLog) {
+	if g := s.groups[groupID]; g != nil {
 		g.process()
 	}
-	g := h.groups[groupID]
-	if g == nil || h.err != nil || len(g.membership.Members) == 0 || g.knownMembership.Index > forced.HighestIndex {
+	g := s.groups[groupID]
+	if g == nil || s.host.Err() != nil || len(g.membership.Members) == 0 || g.knownMembership.Index > forced.HighestIndex {
 		return
 	}
 	lastIndex := g.getLogEnd().index
@@ -52,11 +52,11 @@ func (h *Host) ForceMembership(groupID uint64, forced ForcedLog) {
 	}
 	g.log.Append(hardState, entries)
 	// The checkpoint is the last record, so after a crash the forced membership implies the forced entries.
-	self := &rpb.Member{ReplicaId: g.replicaID, NodeId: h.nodeID, Address: h.options.Address}
+	self := &rpb.Member{ReplicaId: g.replicaID, NodeId: s.host.NodeID(), Address: s.options.Address}
 	lostNodeIDs := slices.Concat(g.knownMembership.LostNodeIds, forced.LostNodeIDs)
 	g.setMembership(&rpb.Membership{Index: index, Members: []*rpb.Member{self}, LostNodeIds: lostNodeIDs})
 	g.Checkpoint(g.checkpointIndex, g.checkpointState)
 	g.close()
-	h.loadGroup(g.log)
+	s.loadGroup(g.log)
 	g.logger.Warn("forced a membership with one voter", "last_index", lastIndex)
 }

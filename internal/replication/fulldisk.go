@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
@@ -37,11 +36,6 @@ func (g *Group) IsBlocked() bool { return g.blockage.isBlocked }
 // canConfirmReads reports whether raft's ReadIndex can complete without a further commit.
 func (g *Group) canConfirmReads() bool { return g.isLeading || g.blockage.hasCommittedEntry }
 
-// isFull is also true if the buffer has space, but less than one append needs.
-func (p *peer) isFull() bool {
-	return p.bufferLevel.ExceedsFill(buffer.FullFill) || p.health.impairments&ImpairedLog != 0
-}
-
 // inspectFullVoters returns the nodes of the full voters that lack the end of a leader's log, unless the other voters
 // are a quorum. matchSum is the value for blockage.matchSum.
 func (g *Group) inspectFullVoters() (nodeIDs []uint64, matchSum uint64) {
@@ -52,10 +46,10 @@ func (g *Group) inspectFullVoters() (nodeIDs []uint64, matchSum uint64) {
 			return
 		}
 		matchSum += progress.Match
-		switch p := g.host.getMemberPeer(voter); {
-		case progress.Match >= lastIndex, p.isLive(g.host.now) && !p.isFull():
+		switch p := g.host.GetMemberPeer(voter); {
+		case progress.Match >= lastIndex, p.IsLive(g.host.Now()) && !p.IsFull():
 			availableIDs = append(availableIDs, replicaID)
-		case p.isLive(g.host.now):
+		case p.IsLive(g.host.Now()):
 			nodeIDs = append(nodeIDs, voter.NodeId)
 		}
 	})
@@ -77,8 +71,8 @@ func (g *Group) detectBlockage() {
 	case len(fullNodeIDs) == 0:
 		b.stalledSince = 0
 	case b.stalledSince == 0 || matchSum != b.matchSum:
-		b.matchSum, b.stalledSince = matchSum, g.host.now
-	case g.host.now-b.stalledSince >= timeouts.Barrier && (!g.isLeading || g.proposedIndex <= lastIndex):
+		b.matchSum, b.stalledSince = matchSum, g.host.Now()
+	case g.host.Now()-b.stalledSince >= timeouts.Barrier && (!g.isLeading || g.proposedIndex <= lastIndex):
 		g.logger.Warn("the quorum needs a voter that has no space for the log; commits and flushes wait until it has "+
 			"space or another voter returns", "applied_index", g.appliedIndex, "last_index", lastIndex)
 		b.isBlocked, b.hasCommittedEntry = true, g.isLeading
@@ -110,5 +104,5 @@ func (g *Group) mayStoreMessage(message *raftpb.Message) bool {
 	}
 	// Elections and the flushes of other groups need the reserve, so it takes no entries that more must follow.
 	reachesCommitIndex := message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit()
-	return g.host.options.Log.AdmitEntries(size, reachesCommitIndex || g.machine.GetBufferLimit() == 0)
+	return g.options.Log.AdmitEntries(size, reachesCommitIndex || g.machine.GetBufferLimit() == 0)
 }

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
@@ -30,7 +30,9 @@ const (
 type Group struct {
 	replicaState
 	memberView
-	host     *Host
+	host     Host
+	set      *GroupSet
+	options  *Options
 	id       uint64
 	logger   *slog.Logger
 	log      *logstore.Group
@@ -60,13 +62,13 @@ type Group struct {
 }
 
 // CreateGroup bootstraps a group. Each member's node calls it once, with the same arguments.
-func (h *Host) CreateGroup(id uint64, members []*rpb.Member, state []byte) error {
+func (s *GroupSet) CreateGroup(id uint64, members []*rpb.Member, state []byte) error {
 	membership := &rpb.Membership{Index: bootstrapIndex, Members: members}
-	self := findMemberByNode(membership, h.nodeID)
-	if self == nil || h.groups[id] != nil {
-		return fmt.Errorf("create group %016x: node %016x is not a member or already has a replica", id, h.nodeID)
+	self := findMemberByNode(membership, s.host.NodeID())
+	if self == nil || s.groups[id] != nil {
+		return fmt.Errorf("create group %016x: node %016x is not a member or already has a replica", id, s.host.NodeID())
 	}
-	group := h.loadGroup(h.options.Log.CreateGroup(id, logstore.GroupState{
+	group := s.loadGroup(s.options.Log.CreateGroup(id, logstore.GroupState{
 		Metadata:  encode(&rpb.ReplicaMetadata{ReplicaId: self.ReplicaId, CreationIndex: bootstrapIndex}),
 		Snapshot:  buildSnapshot(bootstrapIndex, bootstrapIndex, membership, state),
 		HardState: &raftpb.HardState{Term: new(uint64(bootstrapIndex)), Commit: new(uint64(bootstrapIndex))},
@@ -75,34 +77,34 @@ func (h *Host) CreateGroup(id uint64, members []*rpb.Member, state []byte) error
 	if self != members[0] {
 		group.election.extendDeadline(timeouts.LeaderSilence)
 	}
-	return h.err
+	return s.host.Err()
 }
 
-func (h *Host) createEmptyReplica(id, replicaID, membershipIndex uint64, isNew bool) *Group {
+func (s *GroupSet) createEmptyReplica(id, replicaID, membershipIndex uint64, isNew bool) *Group {
 	metadata := &rpb.ReplicaMetadata{ReplicaId: replicaID, CreationIndex: membershipIndex}
-	group := h.loadGroup(h.options.Log.CreateGroup(id, logstore.GroupState{Metadata: encode(metadata)}))
-	group.rejoinCheck.start(isNew || h.isFirstBoot)
+	group := s.loadGroup(s.options.Log.CreateGroup(id, logstore.GroupState{Metadata: encode(metadata)}))
+	group.rejoinCheck.start(isNew || s.options.IsFirstBoot)
 	group.logger.Info("created an empty replica")
 	return group
 }
 
 // loadGroup starts a replica from its log. A failure stops the host.
-func (h *Host) loadGroup(log *logstore.Group) *Group {
+func (s *GroupSet) loadGroup(log *logstore.Group) *Group {
 	g := &Group{
-		host: h, id: log.ID(), log: log, metadata: &rpb.ReplicaMetadata{},
+		host: s.host, set: s, options: &s.options, id: log.ID(), log: log, metadata: &rpb.ReplicaMetadata{},
 		replicaState: replicaState{membership: &rpb.Membership{}, knownMembership: &rpb.Membership{}},
-		logger:       h.options.Logger.With("group", fmt.Sprintf("%016x", log.ID())),
+		logger:       s.options.Logger.With("group", fmt.Sprintf("%016x", log.ID())),
 	}
 	g.failOnError(g.metadata.UnmarshalVT(log.Metadata()))
 	g.replicaID = g.metadata.ReplicaId
-	h.setGroup(g.id, g)
-	g.memberView = memberView{replicaState: &g.replicaState, host: h, clock: h.options.Runtime}
-	g.barriers = barriers{replicaState: &g.replicaState, host: h, group: g}
-	g.machine = h.application.NewStateMachine(g)
-	g.election = election{replicaState: &g.replicaState, host: h, group: g}
-	g.rejoinCheck = RejoinCheck{replicaState: &g.replicaState, host: h, options: &h.options, group: g}
+	s.setGroup(g.id, g)
+	g.memberView = memberView{replicaState: &g.replicaState, host: s.host, clock: s.options.Clock}
+	g.barriers = barriers{replicaState: &g.replicaState, host: s.host, group: g}
+	g.machine = s.application.NewStateMachine(g)
+	g.election = election{replicaState: &g.replicaState, host: s.host, group: g}
+	g.rejoinCheck = RejoinCheck{replicaState: &g.replicaState, host: s.host, options: &s.options, group: g}
 	g.excluder = excluder{
-		replicaState: &g.replicaState, host: h, options: &h.options, group: g, logger: g.logger, log: log,
+		replicaState: &g.replicaState, host: s.host, options: &s.options, group: g, logger: g.logger, log: log,
 		metadata: g.metadata, check: &g.rejoinCheck,
 	}
 	g.excluder.resumeExclusion()
@@ -136,7 +138,7 @@ func (g *Group) resetLeaderState() {
 	g.reconfigurer = reconfigurer{replicaState: &g.replicaState, host: g.host, group: g, followers: &g.followers}
 }
 
-func (g *Group) isRunning() bool { return !g.isClosed && g.host.err == nil }
+func (g *Group) isRunning() bool { return !g.isClosed && g.host.Err() == nil }
 
 func (g *Group) isReady() bool { return g.machine.IsReady() }
 
@@ -176,7 +178,7 @@ func (g *Group) remove() {
 	g.logger.Info("removing the replica")
 	g.close()
 	g.log.Delete()
-	g.host.setGroup(g.id, nil)
+	g.set.setGroup(g.id, nil)
 }
 
 // ID returns the group's ID.
@@ -217,7 +219,7 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 			Membership: g.membership, State: state, UnverifiedQuorumStarts: g.unverifiedQuorumStarts.firstEntries,
 			Splits: g.splits.entries,
 		}))
-		g.host.options.Verifier.NoteCheckpoint(g.host.now)
+		g.options.Verifier.NoteCheckpoint(g.host.Now())
 	}
 }
 
@@ -225,7 +227,7 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 func (g *Group) Wake() {
 	if !g.isAwake {
 		g.isAwake = true
-		g.host.awakeGroups = append(g.host.awakeGroups, g)
+		g.set.awakeGroups = append(g.set.awakeGroups, g)
 	}
 }
 
@@ -237,22 +239,22 @@ func (g *Group) tick() {
 	g.tickRejoinCheck()
 	g.excluder.tick()
 	g.recordCommitIndex()
-	g.barriers.tick(g.host.now)
+	g.barriers.tick(g.host.Now())
 	if g.state == raft.StateLeader {
 		g.handoverTickCount = max(0, g.handoverTickCount-1)
 		g.node.Tick()
 		g.followers.tick()
 		g.detectBlockage()
-		g.host.isDegraded = g.host.isDegraded || g.followers.hasLaggingVoter
+		g.set.isDegraded = g.set.isDegraded || g.followers.hasLaggingVoter
 		g.reconfigurer.tick(g.logLoader.isApplyBlocked())
 	}
 	g.Wake()
 }
 
-func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
+func (g *Group) step(p *peers.Peer, wire *rpb.RaftMessage) {
 	message, err := decodeRaftMessage(wire)
 	if err != nil {
-		g.logger.Warn("dropped a Raft message", "peer", p.address, "error", err)
+		g.logger.Warn("dropped a Raft message", "peer", p.Address, "error", err)
 		return
 	}
 	if !g.passSuspensionCheck() {
@@ -262,7 +264,7 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		g.rejoinCheck.contact = p
 		return
 	}
-	if !p.isChecked {
+	if !p.IsChecked {
 		g.query(p)
 		return
 	}
@@ -316,7 +318,7 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 
 // skipReplay needs no membership from the skipped entries, because the checkpoint has the newest applied one.
 func (g *Group) skipReplay() {
-	if g.host.err != nil {
+	if g.host.Err() != nil {
 		return
 	}
 	index, err := g.machine.SkipReplay()
@@ -342,6 +344,6 @@ func (g *Group) getLogEnd() logEnd {
 // BroadcastCommitIndex makes the followers apply the committed entries without waiting for a tick.
 func (g *Group) BroadcastCommitIndex() {
 	if g.state == raft.StateLeader {
-		g.host.nextTick = min(g.host.nextTick, g.host.now+time.Millisecond)
+		g.host.RequestTick()
 	}
 }

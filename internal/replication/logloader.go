@@ -122,7 +122,7 @@ func (g *Group) startLoad(queue *messageQueue, entries []*raftpb.Entry, callback
 		g.log.StartLoad(entries, func(loaded []*raftpb.Entry) {
 			g.host.Post(func() {
 				queue.isLoading = false
-				if !g.isClosed && g.failOnError(g.host.options.Log.GetFailure()) {
+				if !g.isClosed && g.failOnError(g.options.Log.GetFailure()) {
 					callback(loaded)
 					g.Wake()
 				}

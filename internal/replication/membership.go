@@ -60,13 +60,13 @@ func (g *Group) getMembershipIndex() uint64 {
 // ObserveMembership takes note of a committed membership, and deletes a local replica that it excludes. If a
 // recovery has forced the group without this node, the replica can have the only copy of a commit. The node then
 // stops with ErrRevoked, after which it keeps a log with unpublished entries.
-func (h *Host) ObserveMembership(groupID uint64, membership *rpb.Membership) {
-	g := h.groups[groupID]
+func (s *GroupSet) ObserveMembership(groupID uint64, membership *rpb.Membership) {
+	g := s.groups[groupID]
 	switch {
 	case g == nil || membership.GetIndex() <= g.knownMembership.Index || membership.Index < g.metadata.CreationIndex:
 	case findMember(membership, g.replicaID) != nil:
 		g.knownMembership = membership
-	case slices.Contains(membership.LostNodeIds, h.nodeID):
+	case slices.Contains(membership.LostNodeIds, s.host.NodeID()):
 		g.failOnError(fmt.Errorf("%w: a recovery has forced a membership without the node", ErrRevoked))
 	default:
 		g.tryRemove(membership.Index)
@@ -86,7 +86,7 @@ func (g *Group) tryRemove(index uint64) bool {
 	if _, commitIndex := g.log.GetLastCommitted(); g.appliedIndex < min(commitIndex, index) {
 		return false
 	}
-	if !g.host.options.Verifier.GetState(g.host.now).isCurrent() {
+	if !g.options.Verifier.GetState(g.host.Now()).isCurrent() {
 		return false // After ErrRevoked the node keeps its log.
 	}
 	g.remove()
@@ -102,7 +102,7 @@ func (g *Group) applyMembership(entry *raftpb.Entry) {
 		return
 	}
 	membership.LostNodeIds = g.membership.LostNodeIds
-	g.host.ObserveMembership(g.id, membership)
+	g.set.ObserveMembership(g.id, membership)
 	if g.isClosed {
 		return
 	}

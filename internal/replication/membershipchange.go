@@ -98,3 +98,9 @@ func buildConfState(membership *rpb.Membership) *raftpb.ConfState {
 	}
 	return state
 }
+
+// DecodeMembership returns the membership after entry, which is a configuration change.
+func DecodeMembership(entry *raftpb.Entry) (*rpb.Membership, error) {
+	_, membership, err := decodeMembershipChange(entry)
+	return membership, err
+}

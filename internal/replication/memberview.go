@@ -6,10 +6,8 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
-
-// maxClockLead exceeds the age of a live peer's last frame.
-const maxClockLead = time.Minute
 
 // memberView derives the group's time from the last frame of each member's node.
 type memberView struct {
@@ -50,10 +48,10 @@ func (v *memberView) GetLiveVoterCount() int {
 }
 
 // LimitCommitTime replaces commitTime, in microseconds, with the latest time of the other voters if at least two are
-// in contact and all are over maxClockLead behind it. A single voter could be the one with the wrong clock.
+// in contact and all are over timeouts.MaxClockLead behind it. A single voter could be the one with the wrong clock.
 func (v *memberView) LimitCommitTime(commitTime int64) int64 {
 	_, latest, voterCount := v.getVoterTimeRange()
-	if voterCount >= 2 && commitTime-latest > maxClockLead.Microseconds() {
+	if voterCount >= 2 && commitTime-latest > timeouts.MaxClockLead.Microseconds() {
 		return latest
 	}
 	return commitTime
@@ -68,9 +66,9 @@ func (v *memberView) getVoterTimeRange() (earliest, latest int64, voterCount int
 		if member.ReplicaId == v.replicaID || member.IsLearner {
 			continue
 		}
-		p := v.host.getMemberPeer(member)
-		if p.isLive(v.host.Now()) {
-			earliest, latest = min(earliest, p.wallTime), max(latest, p.wallTime)
+		p := v.host.GetMemberPeer(member)
+		if p.IsLive(v.host.Now()) {
+			earliest, latest = min(earliest, p.WallTime), max(latest, p.WallTime)
 			voterCount++
 		}
 	}

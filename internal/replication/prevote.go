@@ -11,10 +11,8 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-const (
-	// tieBreakCampaignCount is the number of campaigns after which a replica supports any equal candidate.
-	tieBreakCampaignCount = 4
-)
+// tieBreakCampaignCount is the number of campaigns after which a replica supports any equal candidate.
+const tieBreakCampaignCount = 4
 
 // earlyPreVote is a request that raft has ignored because this replica still had a leader.
 type earlyPreVote struct {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
@@ -72,7 +73,7 @@ func (g *Group) updateRole(ready raft.Ready) {
 	}
 	if previousLeaderID != raft.None && g.term > previousTerm {
 		// This is a transfer. Requests wait for its end, so that their redirect names the new leader.
-		g.election.expectedEnd = g.host.now + timeouts.Election
+		g.election.expectedEnd = g.host.Now() + timeouts.Election
 	}
 	g.setLeading(false)
 	g.resetLeaderState()
@@ -81,7 +82,7 @@ func (g *Group) updateRole(ready raft.Ready) {
 	}
 	g.election.handleRoleChange(previousState, g.rejoinCheck.AdoptedTerm())
 	if g.state == raft.StateLeader {
-		g.host.metrics.electionsWon.Inc()
+		g.set.metrics.electionsWon.Inc()
 	}
 	if leader := g.Leader(); leader != nil {
 		g.logger.Info("leader changed", "term", g.term, "leader", g.host.GetAddress(leader))
@@ -109,10 +110,10 @@ func (g *Group) send(message *raftpb.Message) {
 }
 
 func (g *Group) sendLoaded(message *raftpb.Message) {
-	var p *peer
+	var p *peers.Peer
 	wire := encodeRaftMessage(g.id, message)
 	if member := findMember(g.membership, wire.To); member != nil {
-		p = g.host.getMemberPeer(member)
+		p = g.host.GetMemberPeer(member)
 		if member.IsLearner {
 			wire.LearnerMembershipIndex = g.membership.Index
 		}
@@ -125,11 +126,11 @@ func (g *Group) sendLoaded(message *raftpb.Message) {
 	isResponse := message.GetType() == raftpb.MsgHeartbeatResp
 	isPeriodic := (isResponse || message.GetType() == raftpb.MsgHeartbeat) && len(wire.Context) == 0
 	if !isPeriodic {
-		g.host.noteActivity()
+		g.host.NoteActivity()
 	}
 	// The response to a periodic heartbeat shares the frame of the next tick, if that is soon.
 	isUrgent := !isPeriodic || !isResponse || g.host.IsIdle()
-	g.host.enqueueMessage(p, wire, isUrgent)
+	g.host.EnqueueMessage(p, wire, isUrgent)
 }
 
 // appendToLog reports entries to raft as stable at once, because the log serves them from memory.
@@ -143,14 +144,14 @@ func (g *Group) appendToLog(message *raftpb.Message) {
 	if snapshot := message.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
 		g.log.InstallSnapshot(snapshot, hardState)
 		g.restore(snapshot)
-		g.host.metrics.snapshots.Inc()
+		g.set.metrics.snapshots.Inc()
 		g.logger.Info("installed a snapshot", "index", g.checkpointIndex)
 	}
 	entries := message.GetEntries()
 	g.failOnError(g.promotions.recordEntries(entries))
 	g.log.Append(hardState, entries)
 	if len(entries) > 0 {
-		g.host.sampleSyncIfDue()
+		g.host.SampleSyncIfDue()
 	}
 	responses := message.GetResponses()
 	if last := len(responses) - 1; last >= 0 && responses[last].GetType() == raftpb.MsgStorageAppendResp {
@@ -199,7 +200,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 			return true
 		}
 	}
-	g.unverifiedQuorumStarts.commitRecordTime = g.host.now + commitRecordDelay
+	g.unverifiedQuorumStarts.commitRecordTime = g.host.Now() + timeouts.CommitRecordDelay
 	g.log.SetApplied(g.appliedIndex, g.state == raft.StateLeader)
 	for _, response := range message.GetResponses() {
 		g.failOnError(g.node.Step(response))

@@ -10,18 +10,12 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-const (
-	// missingTimeout is how long a voter's node must keep reporting that it lacks the replica.
-	missingTimeout = 5 * time.Second
-	// transferRetryDelay separates a leader's attempts at a transfer for balance. It is also the least time that
-	// the recipient has been in contact.
-	transferRetryDelay = 2 * time.Second
-	// maxBlockedTickCount is how long a leader waits for its own applies before it transfers the leadership.
-	maxBlockedTickCount = int(stallTimeout / timeouts.TickInterval)
-)
+// maxBlockedTickCount is how long a leader waits for its own applies before it transfers the leadership.
+const maxBlockedTickCount = int(timeouts.DiskStall / timeouts.TickInterval)
 
 // TargetNode is a node that should hold a replica.
 type TargetNode struct {
@@ -54,7 +48,7 @@ type reconfigurer struct {
 	group     interface {
 		proposeChange(changeType raftpb.ConfChangeType, member *rpb.Member)
 		proposeReplacement(incoming, outgoing *rpb.Member)
-		query(p *peer)
+		query(p *peers.Peer)
 		isReady() bool
 		Wake()
 	}
@@ -101,8 +95,8 @@ func (r *reconfigurer) mayReconfigure() bool {
 	return r.followers.tickCount > lagTicks && r.CanPropose() && !r.hasPendingChange()
 }
 
-func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) {
-	member := findMemberByNode(r.membership, p.nodeID)
+func (r *reconfigurer) recordFollowerReport(p *peers.Peer, report *rpb.ReplicaReport) {
+	member := findMemberByNode(r.membership, p.NodeID)
 	if r.state != raft.StateLeader || member == nil {
 		return
 	}
@@ -115,7 +109,7 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 		if report.IsReady {
 			f.readyAt = r.host.Now()
 		}
-		if report.IsReady && p.nodeID == r.target.LeaderNodeID && r.couldLead(member) && r.mayReconfigure() {
+		if report.IsReady && p.NodeID == r.target.LeaderNodeID && r.couldLead(member) && r.mayReconfigure() {
 			r.tryTransferLeadership()
 		}
 		if report.IsReady && member.ReplicaId == r.successorID {
@@ -124,18 +118,18 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 	} else if report.MaySplit {
 		f.missingSince = 0
 	} else {
-		f.missingSince, f.missingUntil = max(cmp.Or(f.missingSince, r.host.Now()), p.contactStart), r.host.Now()
+		f.missingSince, f.missingUntil = max(cmp.Or(f.missingSince, r.host.Now()), p.ContactStart), r.host.Now()
 	}
 }
 
 // isLive reports whether member is this replica, or its node is in contact.
 func (r *reconfigurer) isLive(member *rpb.Member) bool {
-	return member.ReplicaId == r.replicaID || r.host.getMemberPeer(member).isLive(r.host.Now())
+	return member.ReplicaId == r.replicaID || r.host.GetMemberPeer(member).IsLive(r.host.Now())
 }
 
 func (r *reconfigurer) isMissing(member *rpb.Member) bool {
 	f := r.followers.byReplicaID[member.ReplicaId]
-	return f != nil && f.missingSince != 0 && f.missingUntil-f.missingSince > missingTimeout && r.isLive(member)
+	return f != nil && f.missingSince != 0 && f.missingUntil-f.missingSince > timeouts.MissingReplica && r.isLive(member)
 }
 
 // countVoters returns the number of voters for which isSelected returns true.
@@ -159,13 +153,13 @@ func (r *reconfigurer) hasSilentVoterExcept(voter *rpb.Member) bool {
 func (r *reconfigurer) isServiceable(member *rpb.Member) bool {
 	f := r.followers.getFollower(member.ReplicaId)
 	if f.isCurrent {
-		r.group.query(r.host.getMemberPeer(member))
+		r.group.query(r.host.GetMemberPeer(member))
 	}
 	return f.isCurrent && !f.isApplyBlocked && f.readyAt != 0 && r.host.Now()-f.readyAt < timeouts.LeaderSilence
 }
 
 func (r *reconfigurer) tryTransferLeadership() bool {
-	isUrgent := r.host.refusesLeadership() || !r.group.isReady() || r.isApplyStalled()
+	isUrgent := r.host.RefusesLeadership() || !r.group.isReady() || r.isApplyStalled()
 	isLeaving := !r.isInTarget(r.host.NodeID()) && r.GetVoterCount() > len(r.target.Nodes) ||
 		r.membership.OutgoingReplicaId == r.replicaID
 	if !isUrgent && r.host.Now() < r.transferRetryTime {
@@ -176,10 +170,10 @@ func (r *reconfigurer) tryTransferLeadership() bool {
 		return false
 	}
 	for _, member := range r.GetSuccession() {
-		if member.ReplicaId == r.replicaID || member.IsLearner || r.host.getMemberPeer(member).refusesLeadership {
+		if member.ReplicaId == r.replicaID || member.IsLearner || r.host.GetMemberPeer(member).RefusesLeadership {
 			continue
 		}
-		isWorse := r.host.getMemberPeer(member).health.isWorse
+		isWorse := r.host.GetMemberPeer(member).Health.IsWorse
 		isSelected := member.NodeId == r.target.LeaderNodeID && !isWorse || isLeaving && r.isInTarget(member.NodeId) ||
 			r.isPreferred(member)
 		if (isUrgent || isSelected && r.couldLead(member)) && r.isServiceable(member) && r.knowsMembership(member) {
@@ -191,7 +185,7 @@ func (r *reconfigurer) tryTransferLeadership() bool {
 }
 
 func (r *reconfigurer) transferLeadership(member *rpb.Member) {
-	r.transferRetryTime = r.host.Now() + transferRetryDelay
+	r.transferRetryTime = r.host.Now() + timeouts.TransferRetryDelay
 	r.followers.getFollower(member.ReplicaId).needsAppend = true
 	r.node.TransferLeader(member.ReplicaId)
 	r.group.Wake()
@@ -202,7 +196,7 @@ func (r *reconfigurer) transferLeadership(member *rpb.Member) {
 func (r *reconfigurer) querySuccessor(successorID uint64) {
 	if successor := findMember(r.membership, successorID); successor != nil && successorID != r.replicaID {
 		r.successorID = successorID
-		r.group.query(r.host.getMemberPeer(successor))
+		r.group.query(r.host.GetMemberPeer(successor))
 	}
 }
 
@@ -216,7 +210,7 @@ func (r *reconfigurer) tryTransferToSuccessor(successor *rpb.Member) {
 		return
 	}
 	if r.isEligibleLeader(successor) && r.isInTarget(successor.NodeId) && r.knowsMembership(successor) &&
-		!f.isApplyBlocked && !r.host.getMemberPeer(successor).health.isWorse {
+		!f.isApplyBlocked && !r.host.GetMemberPeer(successor).Health.IsWorse {
 		r.successorTransferTerm = r.term
 		r.transferLeadership(successor)
 	}
@@ -247,9 +241,9 @@ func (r *reconfigurer) couldLead(member *rpb.Member) bool {
 
 // isEligibleLeader has the conditions of couldLead that do not depend on the follower's log.
 func (r *reconfigurer) isEligibleLeader(member *rpb.Member) bool {
-	f, p := r.followers.byReplicaID[member.ReplicaId], r.host.getMemberPeer(member)
-	return f != nil && !f.isLoading && !member.IsLearner && !p.refusesLeadership &&
-		member.ReplicaId != r.membership.OutgoingReplicaId && r.host.Now()-p.contactStart >= transferRetryDelay
+	f, p := r.followers.byReplicaID[member.ReplicaId], r.host.GetMemberPeer(member)
+	return f != nil && !f.isLoading && !member.IsLearner && !p.RefusesLeadership &&
+		member.ReplicaId != r.membership.OutgoingReplicaId && r.host.Now()-p.ContactStart >= timeouts.TransferRetryDelay
 }
 
 // reconcileMembership proposes at most one step toward the target. A leader never demotes itself.
@@ -275,7 +269,7 @@ func (r *reconfigurer) reconcileMembership() {
 		member := findMemberByNode(r.membership, node.ID)
 		if member == nil {
 			r.group.proposeChange(raftpb.ConfChangeAddLearnerNode,
-				&rpb.Member{ReplicaId: r.host.generateID(), NodeId: node.ID, Address: node.Address})
+				&rpb.Member{ReplicaId: r.host.GenerateID(), NodeId: node.ID, Address: node.Address})
 			return
 		}
 		if member.IsLearner && r.GetVoterCount() <= len(r.target.Nodes) && r.isPromotable(member) &&

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 func (f *fixture) proposeReplacement(incoming, outgoing *rpb.Member) {
@@ -41,10 +42,10 @@ func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 
 	// The demoted replica has the third copy while a voter is silent.
 	findMember(f.membership, 3).IsLearner = true
-	f.peers[2].isConnected = false
+	f.peers[2].IsConnected = false
 	r.reconcileMembership()
 	f.requireCalls(t)
-	f.peers[2].isConnected = true
+	f.peers[2].IsConnected = true
 	r.reconcileMembership()
 	f.requireCalls(t, "ConfChangeRemoveNode 3")
 }
@@ -57,7 +58,7 @@ func TestLearnerReplacesDeadVoterBeforeHealthyOne(t *testing.T) {
 	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
 	r.reconcileMembership()
 	f.requireCalls(t, "4 replaces 3")
-	f.peers[2].isConnected = false
+	f.peers[2].IsConnected = false
 	r.reconcileMembership()
 	f.requireCalls(t)
 	f.target.Nodes[1].IsLeaving = true
@@ -70,16 +71,16 @@ func TestVoterIsMissingOnlyAfterRepeatedReports(t *testing.T) {
 	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
 	f.state, f.target.Nodes = raft.StateLeader, []TargetNode{{ID: 1}, {ID: 2}, {ID: 3}}
 	r.recordFollowerReport(f.peers[3], &rpb.ReplicaReport{})
-	f.now += 2 * missingTimeout
+	f.now += 2 * timeouts.MissingReplica
 	r.reconcileMembership()
 	f.requireCalls(t)
 
-	f.peers[3].contactStart = f.now
+	f.peers[3].ContactStart = f.now
 	r.recordFollowerReport(f.peers[3], &rpb.ReplicaReport{})
 	r.reconcileMembership()
 	f.requireCalls(t)
 
-	f.now += 2 * missingTimeout
+	f.now += 2 * timeouts.MissingReplica
 	r.recordFollowerReport(f.peers[3], &rpb.ReplicaReport{})
 	r.reconcileMembership()
 	f.requireCalls(t, "ConfChangeRemoveNode 3")
@@ -110,12 +111,12 @@ func TestSilentVoterIsReplacedOnlyWhileOtherVotersRespond(t *testing.T) {
 	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
 	f.addMember(4).IsLearner = true
 	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
-	f.peers[3].isConnected, followers.getFollower(3).isCurrent = false, false
-	f.peers[2].isConnected, followers.getFollower(2).isCurrent = false, false
+	f.peers[3].IsConnected, followers.getFollower(3).isCurrent = false, false
+	f.peers[2].IsConnected, followers.getFollower(2).isCurrent = false, false
 	r.reconcileMembership()
 	f.requireCalls(t)
 
-	f.peers[2].isConnected, followers.getFollower(2).isCurrent = true, true
+	f.peers[2].IsConnected, followers.getFollower(2).isCurrent = true, true
 	r.reconcileMembership()
 	f.requireCalls(t, "4 replaces 3")
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication/rejoin"
 )
@@ -45,7 +46,7 @@ type RejoinCheck struct {
 	// round increases whenever the reports become outdated.
 	round uint64
 	// contact is the last node that sent a Raft message. It knows the membership if this replica does not.
-	contact *peer
+	contact *peers.Peer
 }
 
 type voterReport struct {
@@ -127,7 +128,7 @@ func (c *RejoinCheck) inheritVerification(report *rpb.ReplicaReport) {
 // isLost reports whether the cluster has removed the node of member, or that node has no such replica.
 func (c *RejoinCheck) isLost(member *rpb.Member) bool {
 	replicaID, hasAnswered := c.replicaIDs[member.NodeId]
-	return c.host.isNodeRemoved(member.NodeId) || hasAnswered && replicaID != member.ReplicaId
+	return c.host.IsNodeRemoved(member.NodeId) || hasAnswered && replicaID != member.ReplicaId
 }
 
 // addReport reports whether a new round has started.

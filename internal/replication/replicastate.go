@@ -3,12 +3,10 @@ package replication
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/platform/pacing"
 )
 
 // replicaState is the Raft state of one replica. Only Group changes its fields, and the parts of Group read them.
@@ -30,20 +28,6 @@ type replicaState struct {
 	// raft abandons a transfer after quorumCheckTicks, which a saturated network needs for the two round trips. An
 	// entry that is proposed then makes the candidate lose, after it has deposed this leader.
 	handoverTickCount int
-}
-
-// nodeView is what the parts of a Group use of the Host.
-type nodeView interface {
-	Now() time.Duration
-	NodeID() uint64
-	GetAddress(member *rpb.Member) string
-	Post(callback func())
-	isNodeRemoved(nodeID uint64) bool
-	getMemberPeer(member *rpb.Member) *peer
-	getScheduler() *pacing.Scheduler
-	refusesLeadership() bool
-	drawDelay(base time.Duration) time.Duration
-	generateID() uint64
 }
 
 // ReplicaID returns the Raft ID of this replica.

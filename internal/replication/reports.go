@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 )
 
 func (g *Group) tickRejoinCheck() {
@@ -34,7 +35,9 @@ func (g *Group) tryPassRejoinCheck() {
 	}
 	g.rejoinCheck.contact = nil
 	term, isUnverifiedQuorumStart := g.rejoinCheck.chooseStartTerm()
-	g.host.hasUnverifiedQuorumStart = g.host.hasUnverifiedQuorumStart || isUnverifiedQuorumStart
+	if isUnverifiedQuorumStart {
+		g.options.NodeState.NoteUnverifiedQuorumStart()
+	}
 	g.failOnError(g.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}))
 	g.election.campaignCount = 0
 	g.election.startTimer(0)
@@ -49,8 +52,8 @@ func (g *Group) mayVote(term uint64, candidate logEnd) bool {
 
 func (g *Group) queryMembers() {
 	for _, member := range g.rejoinCheck.listMembers() {
-		if member.NodeId != g.host.nodeID {
-			g.query(g.host.getMemberPeer(member))
+		if member.NodeId != g.host.NodeID() {
+			g.query(g.host.GetMemberPeer(member))
 		}
 	}
 	if g.rejoinCheck.contact != nil {
@@ -58,22 +61,22 @@ func (g *Group) queryMembers() {
 	}
 }
 
-func (g *Group) query(p *peer) {
-	g.host.noteActivity()
-	frame := g.host.getFrame(p, true)
+func (g *Group) query(p *peers.Peer) {
+	g.host.NoteActivity()
+	frame := g.host.GetFrame(p, true)
 	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{
 		GroupId: g.id, Round: g.rejoinCheck.round, HasPassedCheck: !g.rejoinCheck.IsPending(),
 	})
 }
 
-func (h *Host) sendReport(p *peer, groupID, round uint64) {
-	g := h.groups[groupID]
+func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
+	g := s.groups[groupID]
 	if g != nil && !g.excluder.mayReportTo(p) {
 		return // The peer repeats its query.
 	}
 	report := &rpb.ReplicaReport{
-		GroupId: groupID, Round: &round, ObservedPositions: slices.Clone(p.positions),
-		HasCheckedBucket: h.options.Verifier.GetState(h.now).isCurrent(),
+		GroupId: groupID, Round: &round, ObservedPositions: slices.Clone(p.Positions),
+		HasCheckedBucket: s.options.Verifier.GetState(s.host.Now()).isCurrent(),
 	}
 	if g != nil {
 		end := g.getLogEnd()
@@ -84,42 +87,42 @@ func (h *Host) sendReport(p *peer, groupID, round uint64) {
 		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
-		report.MaySplit = h.maySplit(groupID)
+		report.MaySplit = s.maySplit(groupID)
 	}
-	frame := h.getFrame(p, true)
+	frame := s.host.GetFrame(p, true)
 	frame.Reports = append(frame.Reports, report)
 }
 
 // checkPosition stops the host if its disk lacks a position that source has recorded.
-func (h *Host) checkPosition(position *rpb.Position, source string) bool {
-	if !h.options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()) {
-		h.Fail(fmt.Errorf("%w: %s recorded sequence %d of boot %016x",
+func (s *GroupSet) checkPosition(position *rpb.Position, source string) bool {
+	if !s.options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()) {
+		s.host.Fail(fmt.Errorf("%w: %s recorded sequence %d of boot %016x",
 			ErrOldDisk, source, position.GetSequence(), position.GetBootId()))
 	}
-	return h.err == nil
+	return s.host.Err() == nil
 }
 
-func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
+func (s *GroupSet) handleReport(p *peers.Peer, report *rpb.ReplicaReport) {
 	for _, position := range report.ObservedPositions {
-		if !h.checkPosition(position, p.address) {
+		if !s.checkPosition(position, p.Address) {
 			return
 		}
 	}
-	p.isChecked = true
+	p.IsChecked = true
 	if report.Membership != nil {
-		h.ObserveMembership(report.GroupId, report.Membership)
+		s.ObserveMembership(report.GroupId, report.Membership)
 	}
-	g := h.groups[report.GroupId]
+	g := s.groups[report.GroupId]
 	if g == nil {
 		return
 	}
 	g.reconfigurer.recordFollowerReport(p, report)
-	g.suspension.addReport(p.nodeID, report)
+	g.suspension.addReport(p.NodeID, report)
 	g.rejoinCheck.inheritVerification(report)
 	if !g.rejoinCheck.NeedsReports() || !g.excluder.acceptReport(p, report) {
 		return
 	}
-	g.rejoinCheck.replicaIDs[p.nodeID] = report.ReplicaId
+	g.rejoinCheck.replicaIDs[p.NodeID] = report.ReplicaId
 	if report.ReplicaId == 0 {
 		return
 	}

@@ -48,8 +48,8 @@ func (g *Group) recordSplit(index uint64) {
 }
 
 // maySplit reports whether a local replica can still create the group childID.
-func (h *Host) maySplit(childID uint64) bool {
-	return slices.ContainsFunc(h.sortedGroups, func(g *Group) bool { return g.machine.MaySplit(childID) })
+func (s *GroupSet) maySplit(childID uint64) bool {
+	return slices.ContainsFunc(s.sortedGroups, func(g *Group) bool { return g.machine.MaySplit(childID) })
 }
 
 // PrepareSplit returns nil once the entries for a Split with these indexes are in memory, and
@@ -80,12 +80,12 @@ func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex u
 	}
 	entries := g.logLoader.splitEntries
 	g.logLoader.splitEntries = nil
-	if findMember(membership, g.replicaID) != nil && g.host.groups[childID] == nil {
+	if findMember(membership, g.replicaID) != nil && g.set.groups[childID] == nil {
 		startTerm, err := g.log.Term(startIndex)
 		if !g.failOnError(err) {
 			return
 		}
-		child := g.host.loadGroup(g.host.options.Log.CreateGroup(childID, logstore.GroupState{
+		child := g.set.loadGroup(g.options.Log.CreateGroup(childID, logstore.GroupState{
 			Metadata: encode(&rpb.ReplicaMetadata{
 				ReplicaId: g.replicaID, CreationIndex: index, SplitIndex: index, LastChildId: g.metadata.LastChildId,
 			}),
@@ -99,7 +99,7 @@ func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex u
 		}
 		child.rejoinCheck.isLogUnverified = g.rejoinCheck.isLogUnverified
 		if g.isLeading {
-			child.election.deadline = g.host.now
+			child.election.deadline = g.host.Now()
 		} else {
 			child.election.extendDeadline(timeouts.LeaderSilence / 2)
 		}
@@ -116,8 +116,8 @@ func (g *Group) SplitEmpty(childID, index uint64) {
 	if g.metadata.LastChildId != 0 && childID >= g.metadata.LastChildId {
 		return
 	}
-	if g.host.groups[childID] == nil {
-		g.host.createEmptyReplica(childID, g.replicaID, index, !g.rejoinCheck.MayPredateBoot(index))
+	if g.set.groups[childID] == nil {
+		g.set.createEmptyReplica(childID, g.replicaID, index, !g.rejoinCheck.MayPredateBoot(index))
 	}
 	g.metadata.LastChildId = childID
 	g.log.SetMetadata(encode(g.metadata))

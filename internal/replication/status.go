@@ -2,13 +2,10 @@ package replication
 
 import (
 	"cmp"
-	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
-
-// disconnectionTimeout is the time without contact after which a member counts as disconnected.
-const disconnectionTimeout = 5 * time.Second
 
 // GroupStatus is a replica's view of its group.
 type GroupStatus struct {
@@ -25,7 +22,7 @@ type GroupStatus struct {
 	IsLoading bool
 	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
 	LaggingNodeIDs []uint64
-	// DisconnectedNodeIDs lists, on any replica, the members that are out of contact for disconnectionTimeout.
+	// DisconnectedNodeIDs lists, on any replica, the members that are out of contact for timeouts.MemberDisconnection.
 	DisconnectedNodeIDs []uint64
 	// UnreadyNodeIDs lists, on the leader, the followers to which it would not transfer the leadership for balance.
 	UnreadyNodeIDs []uint64
@@ -51,12 +48,12 @@ func (g *Group) GetStatus() GroupStatus {
 		if f := g.followers.byReplicaID[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {
 			status.LaggingNodeIDs = append(status.LaggingNodeIDs, member.NodeId)
 		}
-		p := g.host.peers[member.NodeId]
-		if p != nil && g.host.now-max(p.liveUntil, p.createdAt) > disconnectionTimeout {
+		p := g.host.FindPeer(member.NodeId)
+		if p != nil && p.GetTimeWithoutContact(g.host.Now()) > timeouts.MemberDisconnection {
 			status.DisconnectedNodeIDs = append(status.DisconnectedNodeIDs, member.NodeId)
 		}
 		if g.isLeading && member.ReplicaId != g.replicaID &&
-			(!g.reconfigurer.couldLead(member) || g.host.getMemberPeer(member).health.isWorse) {
+			(!g.reconfigurer.couldLead(member) || g.host.GetMemberPeer(member).Health.IsWorse) {
 			status.UnreadyNodeIDs = append(status.UnreadyNodeIDs, member.NodeId)
 		}
 	}

@@ -44,19 +44,18 @@ func (a *suspensionAnswers) areSufficient(otherMembers []*rpb.Member) bool {
 
 // passSuspensionCheck reports whether the replica may process a Raft message, and otherwise queries the other members.
 func (g *Group) passSuspensionCheck() bool {
-	h := g.host
-	state := h.options.Verifier.GetState(h.now)
+	state := g.options.Verifier.GetState(g.host.Now())
 	if state.IsBlocked || !state.HasUnverifiedSuspension {
 		return !state.IsBlocked
 	}
 	otherMembers := slices.DeleteFunc(slices.Clone(g.knownMembership.GetMembers()), func(member *rpb.Member) bool {
-		return member.NodeId == h.nodeID
+		return member.NodeId == g.host.NodeID()
 	})
 	if g.suspension.updateRound(state); g.suspension.areSufficient(otherMembers) {
 		return true
 	}
 	for _, member := range otherMembers {
-		frame := h.getFrame(h.getMemberPeer(member), true)
+		frame := g.host.GetFrame(g.host.GetMemberPeer(member), true)
 		frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: g.id, Round: g.suspension.round})
 	}
 	return false

@@ -2,16 +2,23 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/node/peers"
 )
+
+// frameDiscarder is the Host of node 1.
+type frameDiscarder struct{ Host }
+
+func (frameDiscarder) Now() time.Duration                    { return 0 }
+func (frameDiscarder) NodeID() uint64                        { return 1 }
+func (frameDiscarder) GetMemberPeer(*rpb.Member) *peers.Peer { return nil }
+func (frameDiscarder) GetFrame(*peers.Peer, bool) *rpb.Frame { return &rpb.Frame{} }
 
 func TestSuspendedVotersNeedTheAnswerOfTheirLearner(t *testing.T) {
 	verifier := fixedVerifier{state: DiskState{HasUnverifiedSuspension: true, SuspensionCount: 1}}
-	g := &Group{host: &Host{
-		peers: map[uint64]*peer{}, nodeID: 1, options: Options{Runtime: sched.NewSystemRuntime(), Verifier: verifier},
-	}}
+	g := &Group{host: frameDiscarder{}, options: &Options{Verifier: verifier}}
 	g.knownMembership = &rpb.Membership{
 		Members: []*rpb.Member{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}, {NodeId: 4, IsLearner: true}},
 	}

@@ -24,11 +24,9 @@ const (
 	termGap = 1000
 	// maxUnverifiedQuorumStartCount bounds the starts that a checkpoint records.
 	maxUnverifiedQuorumStartCount = 16
-	// commitRecordDelay is the time without a commit after which a replica stores its commit index.
-	commitRecordDelay = time.Second
 )
 
-// ErrDivergedLog is returned by Host.Run when the log may hold the only copy of acknowledged commits.
+// ErrDivergedLog is passed to Host.Fail when the log may hold the only copy of acknowledged commits.
 var ErrDivergedLog = errors.New("the log may hold acknowledged commits that the cluster lacks")
 
 // unverifiedQuorumStarts follows the applied entries of one replica.
@@ -53,7 +51,7 @@ func (c *unverifiedQuorumStarts) recordAppliedEntry(entry *raftpb.Entry) {
 // On a full disk, it leaves the reserve to the records that release space.
 func (g *Group) recordCommitIndex() {
 	c := &g.unverifiedQuorumStarts
-	if c.commitRecordTime != 0 && g.host.now >= c.commitRecordTime && g.host.options.Log.GetWritableBytes() > 0 {
+	if c.commitRecordTime != 0 && g.host.Now() >= c.commitRecordTime && g.options.Log.GetWritableBytes() > 0 {
 		c.commitRecordTime = 0
 		g.log.RecordCommitIndex()
 	}
@@ -99,14 +97,14 @@ func listLeaderEntries(message *raftpb.Message) []*rpb.EntryPosition {
 	return positions
 }
 
-// classifyFailure adds ErrDivergedLog if an old disk has served in an unverified quorum,
+// ClassifyFailure adds ErrDivergedLog if an old disk has served in an unverified quorum,
 // or else ErrUnflushedWrites.
-func (h *Host) classifyFailure(err error) error {
-	if h.hasUnverifiedQuorumStart && errors.Is(err, ErrOldDisk) {
+func (s *GroupSet) ClassifyFailure(err error) error {
+	if s.options.NodeState.HasUnverifiedQuorumStart() && errors.Is(err, ErrOldDisk) {
 		return fmt.Errorf("%w: %w", ErrDivergedLog, err)
 	}
-	buffer, hasBuffer := h.application.(interface{ HasUnflushedWrites() bool })
-	if errors.Is(err, ErrRevoked) && hasBuffer && buffer.HasUnflushedWrites() {
+	writer, hasBuffer := s.application.(interface{ HasUnflushedWrites() bool })
+	if errors.Is(err, ErrRevoked) && hasBuffer && writer.HasUnflushedWrites() {
 		return fmt.Errorf("%w: %w", ErrUnflushedWrites, err)
 	}
 	return err

@@ -10,6 +10,9 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
+// formatVersion is the version of Checkpoint.
+const formatVersion = 1
+
 // encode marshals a message that this process built, which cannot fail.
 func encode(message proto.Message) []byte {
 	data, err := proto.Marshal(message)

@@ -51,7 +51,7 @@ func (sim *simulatedCluster) hasTwoSlowClocks(refused *attempt) bool {
 	}
 	isSlowFollower := func(m *machine) bool {
 		isVoter := slices.ContainsFunc(members, func(member *rpb.Member) bool {
-			return !member.IsLearner && leader.node.Host().GetAddress(member) == m.address
+			return !member.IsLearner && leader.node.Host().Connections().GetAddress(member) == m.address
 		})
 		return isVoter && m != leader && m.hadSlowClockSince(sim.scheduler.Elapsed()-clockReportLifetime)
 	}

@@ -13,13 +13,13 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 )
 
 // JoinerOptions configure a Joiner.
 type JoinerOptions struct {
 	LocalNode
-	Host      *replication.Host
+	Host      *shard.Loop
 	Formats   *clusterformat.Gate
 	Ownership *ownership.Monitor
 	// Seeds are addresses of nodes through which this one joins. They may include its own.
@@ -121,8 +121,8 @@ func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64, memberAddres
 	}
 	host, result := j.options.Host, sched.NewFuture[struct{}](j.options.Runtime)
 	host.Post(func() {
-		host.RaiseFormatVersions(prepared, active)
-		host.SetClusterID(clusterID)
+		host.Identity().RaiseFormatVersions(prepared, active, host.AfterSync)
+		host.Identity().SetClusterID(clusterID)
 		if err := j.createPlannedGroups(plan); err != nil {
 			host.Fail(err)
 		}
@@ -150,7 +150,7 @@ func (j *Joiner) createPlannedGroups(plan *ownership.Plan) error {
 		} else {
 			state = plan.Manifests[index]
 		}
-		if err := j.options.Host.CreateGroup(group.FirstHash, group.Membership.GetMembers(), state); err != nil {
+		if err := j.options.Host.GroupSet().CreateGroup(group.FirstHash, group.Membership.GetMembers(), state); err != nil {
 			return err
 		}
 	}

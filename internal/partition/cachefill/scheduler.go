@@ -9,13 +9,13 @@ import (
 
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 )
 
 // Scheduler decides when the replicas of one event loop, on which its methods run, may write to the disk cache.
 type Scheduler struct {
 	node       *replica.Node
-	host       *replication.Host
+	host       *shard.Loop
 	replicas   iter.Seq[*Replica]
 	copyLock   *sched.Semaphore
 	congestion congestion
@@ -23,7 +23,7 @@ type Scheduler struct {
 
 // NewScheduler takes the node's copyLock, which admits one memtable at a time and so bounds the log entries in memory.
 func NewScheduler(
-	node *replica.Node, host *replication.Host, replicas iter.Seq[*Replica], copyLock *sched.Semaphore,
+	node *replica.Node, host *shard.Loop, replicas iter.Seq[*Replica], copyLock *sched.Semaphore,
 ) *Scheduler {
 	return &Scheduler{node: node, host: host, replicas: replicas, copyLock: copyLock}
 }

@@ -11,9 +11,9 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/node/identity"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
-	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/spillindex"
@@ -97,7 +97,7 @@ func checkIdentities(logs []*logstore.ReadOnlyStore) error {
 	var nodeIDs []uint64
 	var expectedID uint64
 	for index, log := range logs {
-		nodeID, clusterID, err := replication.ReadIdentity(log)
+		nodeID, clusterID, err := identity.ReadIDs(log)
 		if err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -82,7 +82,7 @@ func (r *Replica) listRequiredManifests() (required []bucket.StoredManifest) {
 // edit and publication: the store's endpoint can lead to an older copy at any time, and that copy can be current for
 // any one partition. It runs in any task.
 func (t *flushTerm) verifyContinuity(ctx context.Context) error {
-	required, err := replication.RunOnLoop(ctx, t.host, sched.NoTimeout, func() ([]bucket.StoredManifest, error) {
+	required, err := shard.RunOnLoop(ctx, t.host, sched.NoTimeout, func() ([]bucket.StoredManifest, error) {
 		return t.owner.listRequiredManifests(), nil
 	})
 	if err != nil {

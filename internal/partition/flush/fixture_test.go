@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 )
 
 // newTestFlusher returns the flusher of a node that leads two of its three partitions, and whose buffer has fill.
@@ -26,7 +27,7 @@ func newTestFlusher(flushInterval time.Duration, fill float64) *flusher {
 	node.Budget.AddBytes(int64(fill*limit), 0, true)
 	node.Budget.Update(0, 1)
 	state := &replica.State{
-		Node: node, Host: &replication.Host{}, Group: &replication.Group{}, Manifest: &formatpb.Manifest{},
+		Node: node, Host: &shard.Loop{}, Group: &replication.Group{}, Manifest: &formatpb.Manifest{},
 	}
 	r := (&Service{node: node}).NewReplica(nil, state, nil)
 	r.StartTerm(nil)

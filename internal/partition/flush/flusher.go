@@ -8,7 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/partition/replica"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -21,7 +21,7 @@ type flushTerm struct {
 	service *Service
 	state   *replica.State
 	node    *replica.Node
-	host    *replication.Host
+	host    *shard.Loop
 
 	writer Writer
 	ctx    context.Context

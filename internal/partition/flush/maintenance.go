@@ -7,7 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -70,7 +70,7 @@ func (t *maintenance) GetConfirmedTime() time.Time { return time.UnixMicro(t.con
 // AcquireTree implements compaction.Partition.
 func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 	// Leaving before the loop has answered would leak the reference, so only the end of the node ends the wait.
-	return replication.RunOnLoop(t.node.Context, t.host, sched.NoTimeout, func() (*tree.Tree, error) {
+	return shard.RunOnLoop(t.node.Context, t.host, sched.NoTimeout, func() (*tree.Tree, error) {
 		if t.ctx.Err() != nil {
 			return nil, ErrFlusherStopped
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -32,13 +33,13 @@ type Shard interface {
 // Reader serves the reads of one event loop. Except for TakeSnapshot, its methods run in other tasks.
 type Reader struct {
 	node  *replica.Node
-	host  *replication.Host
+	host  *shard.Loop
 	shard Shard
 	pages *PageLoader
 }
 
 // NewReader returns the Reader of the event loop of host.
-func NewReader(node *replica.Node, host *replication.Host, shard Shard, pages *PageLoader) *Reader {
+func NewReader(node *replica.Node, host *shard.Loop, shard Shard, pages *PageLoader) *Reader {
 	return &Reader{node: node, host: host, shard: shard, pages: pages}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/spillpb"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -25,7 +26,7 @@ import (
 //  3. Only the state machine changes the fields, except that a spill moves memtables from Memtables to Spilled.
 type State struct {
 	Node   *Node
-	Host   *replication.Host
+	Host   *shard.Loop
 	Group  *replication.Group
 	Logger *slog.Logger
 

@@ -16,7 +16,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -40,7 +40,7 @@ func (j *tableJob) canStart(now time.Duration) bool { return !j.isRunning && now
 // Merges and repairs have a task of their own, so that a long one does not keep memtables in memory.
 type Spiller struct {
 	node         *replica.Node
-	host         *replication.Host
+	host         *shard.Loop
 	replicas     iter.Seq[*replica.State]
 	spill, merge tableJob
 	// unclaimedTables belong to no replica. A replica that starts in this iteration may adopt them.
@@ -49,7 +49,7 @@ type Spiller struct {
 
 // NewSpiller takes the tables that the disk has from a previous process.
 func NewSpiller(
-	node *replica.Node, host *replication.Host, replicas iter.Seq[*replica.State], tables []*spillindex.Table,
+	node *replica.Node, host *shard.Loop, replicas iter.Seq[*replica.State], tables []*spillindex.Table,
 ) *Spiller {
 	return &Spiller{node: node, host: host, replicas: replicas, unclaimedTables: tables}
 }

@@ -1,4 +1,4 @@
-package replication
+package peers
 
 import (
 	"testing"
@@ -9,12 +9,12 @@ import (
 
 func TestCatchUpSendsHalfOfTheFreeSpacePerInterval(t *testing.T) {
 	const appendFill = 1.0 / 64
-	var window catchUpWindow
+	var window CatchUpWindow
 	var now time.Duration
 	for reportedFill, expectedCount := range map[float64]int{0: 32, 0.75: 8, 0.99: 1, 1.1: 1} {
 		now += timeouts.TickInterval
 		count := 0
-		for count < 100 && window.reserveSpace(now, reportedFill, appendFill) {
+		for count < 100 && window.ReserveSpace(now, reportedFill, appendFill) {
 			count++
 		}
 		if count != expectedCount {

@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"log/slog"
+
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/node/buffer"
+	"github.com/qcommit/qcommit/internal/node/peers"
+	"github.com/qcommit/qcommit/internal/replication"
+)
+
+const protocolVersion = 1
+
+// GetFrame returns the next frame to p. An urgent frame leaves in this iteration, any other with
+// the next tick.
+func (c *Connections) GetFrame(p *peers.Peer, isUrgent bool) *rpb.Frame {
+	if p.Outbox.EntryBytes >= replication.FrameEntryLimit {
+		c.sendFrame(p)
+	}
+	if p.Outbox.Frame == nil {
+		p.Outbox.Frame = &rpb.Frame{}
+	}
+	if isUrgent && !p.Outbox.IsUrgent {
+		p.Outbox.IsUrgent = true
+		c.urgentPeers = append(c.urgentPeers, p)
+	}
+	return p.Outbox.Frame
+}
+
+// EnqueueMessage adds message to the result of GetFrame.
+func (c *Connections) EnqueueMessage(p *peers.Peer, message *rpb.RaftMessage, isUrgent bool) {
+	frame := c.GetFrame(p, isUrgent)
+	frame.Messages = append(frame.Messages, message)
+	p.Outbox.EntryBytes += len(message.Snapshot)
+	for _, entry := range message.Entries {
+		p.Outbox.EntryBytes += len(entry.Data)
+	}
+}
+
+func (c *Connections) sendFrames() {
+	for _, p := range c.urgentPeers {
+		p.Outbox.IsUrgent = false
+		if p.Outbox.Frame != nil {
+			c.sendFrame(p)
+		}
+	}
+	c.urgentPeers = c.urgentPeers[:0]
+}
+
+func (c *Connections) sendFrame(p *peers.Peer) {
+	frame := p.Outbox.Frame
+	p.Outbox.Frame, p.Outbox.EntryBytes, p.Outbox.LastSend = nil, 0, c.loop.now
+	c.fillFrameHeader(p, frame)
+	usage := c.loop.application.GetBufferUsage()
+	frame.BufferFill, frame.IsIndexFull = buffer.EncodeLevel(usage.Level), usage.IsIndexFull()
+	frame.RefusesLeadership, frame.IsDegraded = c.loop.RefusesLeadership(), c.loop.groups.IsDegraded()
+	frame.IsIdle = c.loop.IsIdle()
+	frame.Impairments = uint32(c.options.NodeState.GetHealthFlags())
+	p.FillFrame(c.loop.now, frame)
+	c.options.Network.Send(transport.Replication, p.Address, frame)
+}
+
+func (c *Connections) fillFrameHeader(p *peers.Peer, frame *rpb.Frame) {
+	frame.ProtocolVersion, frame.ClusterId = protocolVersion, c.loop.ClusterID()
+	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = c.loop.NodeID(), p.NodeID, c.options.Identity.Address()
+	frame.Position, frame.WallTime = c.getPosition(), c.options.Runtime.Now().UnixMicro()
+	frame.FormatVersionLimit = uint32(c.options.Formats.GetSupportedVersion()) + 1
+}
+
+func getAnnouncedVersion(frame *rpb.Frame) clusterformat.Version {
+	return clusterformat.Version(max(frame.FormatVersionLimit, 1) - 1)
+}
+
+// getPosition returns the synced position of the local disk. Any task may call it.
+func (c *Connections) getPosition() *rpb.Position {
+	return &rpb.Position{BootId: c.options.Log.BootID(), Sequence: c.options.Log.SyncedSequence()}
+}
+
+// frameHandler decodes frames outside the event loop.
+type frameHandler struct {
+	logger      *slog.Logger
+	frames      *Queue[*rpb.Frame]
+	disconnects *Queue[string]
+}
+
+func (f frameHandler) HandleMessage(data []byte) {
+	frame := &rpb.Frame{}
+	if err := frame.UnmarshalVTUnsafe(data); err != nil {
+		f.logger.Warn("dropped an undecodable frame", "error", err)
+		return
+	}
+	f.frames.Push(frame)
+}
+
+func (f frameHandler) HandleDisconnect(address string) { f.disconnects.Push(address) }
+
+func (c *Connections) handleFrame(frame *rpb.Frame) {
+	if frame.ProtocolVersion != protocolVersion || frame.ClusterId != c.loop.ClusterID() || frame.ToNodeId != c.loop.NodeID() ||
+		frame.Position == nil || c.IsNodeRemoved(frame.FromNodeId) {
+		return
+	}
+	if c.options.Formats.AdmitPeer(frame.FromAddress, getAnnouncedVersion(frame)) != nil {
+		return // The sender never gets its nonce echoed, so it also ignores the content of this node's frames.
+	}
+	p := c.getPeer(frame.FromNodeId, frame.FromAddress)
+	if !p.AdmitBoot(c.loop.now, frame, c.loop.GenerateID) {
+		return
+	}
+	needsResponse, isEchoed := p.ExchangeNonces(frame)
+	if needsResponse {
+		c.GetFrame(p, true)
+	}
+	if !isEchoed {
+		return
+	}
+	previousLevel := p.BufferLevel
+	p.RecordFrame(c.loop.now, frame, c.loop.IsIdle())
+	c.loop.groups.HandleLevelChange(previousLevel, p.BufferLevel)
+	if frame.IsDegraded {
+		c.options.Verifier.RequestWrite()
+	}
+	c.loop.groups.HandleFrame(p, frame)
+}
