@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/server/prefixdelete"
+	"github.com/qcommit/qcommit/internal/frontend/prefixdelete"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 func (f *fixture) createNumberedSessions(prefix string, count int) {
@@ -78,7 +79,8 @@ func TestStartOfPrefixDeleteSurvivesFastClockSplitAndRestart(t *testing.T) {
 	f := startFixture(t)
 	f.createNumberedSessions("user/", 200)
 	request := &client.DeletePrefixRequest{Prefix: "user/", DryRun: true}
-	count, err := prefixdelete.DeletePage(f.ctx, fastClockCluster{f.client}, f.fetchClusterID(), request)
+	count, err := prefixdelete.DeletePage(f.ctx, sched.NewSystemRuntime(),
+		fastClockCluster{f.client}, f.fetchClusterID(), request)
 	requireNoError(t, err)
 	waitUntil(f.ctx, t, func() error {
 		_, err := f.RunCommand(f.ctx, "split", "--session", "user/0", "--endpoints", f.Nodes[0].GRPCAddress)
@@ -133,7 +135,8 @@ func TestDelayedAttemptOfPrefixDeleteKeepsRecreatedSession(t *testing.T) {
 }
 
 func (f *fixture) deletePageWithDelay(request *client.DeletePrefixRequest, afterList func()) {
-	_, err := prefixdelete.DeletePage(f.ctx, delayedCluster{f.client, afterList}, f.fetchClusterID(), request)
+	_, err := prefixdelete.DeletePage(f.ctx, sched.NewSystemRuntime(),
+		delayedCluster{f.client, afterList}, f.fetchClusterID(), request)
 	requireNoError(f.t, err)
 }
 

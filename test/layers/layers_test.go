@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"router"},
 	{"replication", "storage", "security", "client"},
 	{"session", "shard"},
-	{"partition", "server", "transfer", "devtools", "node/rollback"},
+	{"partition", "frontend", "transfer", "devtools", "node/rollback"},
 	{"controller"},
 	{"node"},
 	{"cmd", "test", "benchmarks", "deploy"},

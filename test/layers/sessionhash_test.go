@@ -13,7 +13,7 @@ import (
 var otherHashUsers = []string{
 	"record.go", "positionrecord.go", "cursorfile.go", "sessionsetcheck.go", "batch.go", // checksums
 	"payload.go", "frames.go", "prepare.go", "sessionfields.go", // digests of content
-	"gateway_routes.go", "route_watcher.go", "transfer.go", // addresses and object keys
+	"gateways.go", "watcher.go", "transfer.go", // addresses and object keys
 	"bootclock.go", "marker.go", "manifesttimes.go", // identifiers
 }
 

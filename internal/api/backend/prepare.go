@@ -130,8 +130,11 @@ func (w *Write) setFingerprint(contentHash uint64) {
 }
 
 // NewCommitID returns a random commit ID in the SDKs' format.
-func NewCommitID(creationTime time.Time) string {
-	return fmt.Sprintf("%s%0*x-%s", commitIDPrefix, commitIDTimeDigits, creationTime.UnixMicro(), rand.Text())
+func NewCommitID(creationTime time.Time) string { return FormatCommitID(creationTime, rand.Text()) }
+
+// FormatCommitID returns a commit ID in the SDKs' format, which is as unique as suffix.
+func FormatCommitID(creationTime time.Time, suffix string) string {
+	return fmt.Sprintf("%s%0*x-%s", commitIDPrefix, commitIDTimeDigits, creationTime.UnixMicro(), suffix)
 }
 
 // parseCommitIDTime returns the creation time in an SDK-generated commit ID, or 0 for any other ID.

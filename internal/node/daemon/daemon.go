@@ -19,6 +19,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/frontend"
+	"github.com/qcommit/qcommit/internal/frontend/routing"
+	"github.com/qcommit/qcommit/internal/frontend/server"
 	"github.com/qcommit/qcommit/internal/network/poller"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
@@ -31,7 +34,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/goruntime"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/security"
-	"github.com/qcommit/qcommit/internal/server"
 )
 
 // peerBulkSize is the input from which the event loop leaves reading a peer to another goroutine.
@@ -50,7 +52,7 @@ type Options struct {
 	Seeds            []string
 	// ShutdownDelay is the minimum time for which the node serves as unready before its listeners close.
 	ShutdownDelay time.Duration
-	ClientRouting server.Routing
+	ClientRouting routing.Mode
 	// AllowsVersionedBucket is the operator's confirmation that noncurrent versions expire.
 	AllowsVersionedBucket bool
 	// Security is nil for a node without TLS and tokens.
@@ -169,14 +171,15 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	config.HasPendingOverwrites = filesystem.HasPendingOverwrites
 	removeSpoolFiles(options.DataDirectory)
 	serverOptions := server.Options{
-		CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry,
-		Logger:          options.Logger,
+		Pipeline: frontend.Options{
+			CoreCount: coreCount, Security: options.Security, ClientRouting: options.ClientRouting,
+		},
 		CreateSpoolFile: func() (*os.File, error) { return createSpoolFile(directory, options.DataDirectory) },
 	}
-	serverOptions.ClientRouting, serverOptions.Address = options.ClientRouting, config.Address
+	serverOptions.HTTP.Gatherer = registry
 	reporter := &processReporter{options: options, storeHealth: storeHealth}
 	config.DescribeProcess = reporter.describeProcess
-	serverOptions.FaultHandler, err = options.Faults.installFaults(&config, network)
+	serverOptions.HTTP.FaultHandler, err = options.Faults.installFaults(&config, network)
 	if err != nil {
 		return err
 	}
@@ -196,16 +199,14 @@ func serve(
 	shutdownDelay time.Duration, grpcListener, httpListener net.Listener,
 ) error {
 	agent := running.Agent()
-	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
-	options.IsCursorFormatEnabled = func() bool { return true }
-	options.Leaderships = running.Leaderships()
+	options.Pipeline = running.CompletePipelineOptions(options.Pipeline)
 	options.Admin = controller.NewAdminServer(agent)
-	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }
+	options.HTTP.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }
 	servers, err := server.New(options)
 	if err != nil {
 		return errors.Join(err, running.Stop())
 	}
-	reporter.latencyMeter.Store(servers.NewCommitLatencyMeter())
+	reporter.latencyMeter.Store(servers.Pipeline.Reporter.NewCommitLatencyMeter())
 	failures := make(chan error, 2)
 	go func() { failures <- servers.Serve(grpcListener, httpListener) }()
 	go func() { failures <- running.Wait() }()
@@ -213,7 +214,7 @@ func serve(
 	select {
 	case err = <-failures:
 	case <-ctx.Done():
-		options.Logger.Info("shutting down")
+		options.Pipeline.Logger.Info("shutting down")
 		delayExpired := time.After(shutdownDelay)
 		running.Drain()
 		select {

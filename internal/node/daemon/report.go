@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/frontend/report"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/server"
 )
 
 // processReporter tells the controller about the parts of the process that are outside the node.
@@ -15,7 +15,7 @@ type processReporter struct {
 	options     Options
 	storeHealth *objstore.Health
 	// latencyMeter is nil until the servers have started, which is after the node.
-	latencyMeter atomic.Pointer[server.CommitLatencyMeter]
+	latencyMeter atomic.Pointer[report.CommitLatencyMeter]
 }
 
 // describeProcess runs in the task of the node's controller agent.

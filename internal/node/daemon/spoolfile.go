@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/platform/disk"
-	"github.com/qcommit/qcommit/internal/server"
 )
 
 var spoolFilePattern = regexp.MustCompile(`^spool-[0-9]+$`)
@@ -16,7 +16,7 @@ var spoolFilePattern = regexp.MustCompile(`^spool-[0-9]+$`)
 // createSpoolFile implements server.Options.CreateSpoolFile in the data directory at path. Spool files take at most
 // half of the free space.
 func createSpoolFile(directory disk.FS, path string) (*os.File, error) {
-	const minFreeBytes = 2 * server.SpoolCapacity
+	const minFreeBytes = 2 * capacity.SpoolCapacity
 	freeBytes, err := directory.GetFreeBytes()
 	if err != nil {
 		return nil, err

@@ -1,0 +1,58 @@
+package capacity
+
+import (
+	"github.com/qcommit/qcommit/internal/admission"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// Grant is capacity of a Pool. The zero value holds nothing.
+type Grant struct {
+	admission.Grant
+	pool *Pool
+}
+
+// GetPool returns the pool of a grant that is held.
+func (g *Grant) GetPool() *Pool { return g.pool }
+
+// RefuseWaiters answers the requests that wait in the group of g with err.
+func (g *Grant) RefuseWaiters(err *pb.Error) {
+	g.pool.mutex.Lock()
+	defer g.pool.mutex.Unlock()
+	g.pool.queue.ExpireGroup(g.Grant, err)
+}
+
+// MoveToGroup charges g, which is held, to another admission.Key.Group of its token.
+func (g *Grant) MoveToGroup(group any) {
+	g.pool.mutex.Lock()
+	defer g.pool.mutex.Unlock()
+	g.moveToGroupLocked(group)
+}
+
+// TryMoveToGroup is MoveToGroup, unless group has exhausted its part of the capacity.
+func (g *Grant) TryMoveToGroup(group any) (isMoved bool) {
+	g.pool.mutex.Lock()
+	defer g.pool.mutex.Unlock()
+	if !g.pool.queue.CanMove(g.Grant, group) {
+		return false
+	}
+	g.moveToGroupLocked(group)
+	return true
+}
+
+func (g *Grant) moveToGroupLocked(group any) {
+	g.Grant = g.pool.queue.Move(g.Grant, group)
+	g.pool.wakeDispatcherLocked()
+}
+
+// Release resets g, so a second call does nothing.
+func (g *Grant) Release() {
+	if !g.IsHeld() {
+		return
+	}
+	p := g.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queue.Release(g.Grant)
+	*g = Grant{}
+	p.wakeDispatcherLocked()
+}

@@ -1,0 +1,111 @@
+// Package http serves a node's HTTP listener: the JSON API, event streams, probes, metrics and the status page.
+//
+// It owns routing, authentication, the refusal of cross-site requests, and the JSON encoding. Each operation on sessions
+// is a frontend.Call.
+package http
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/qcommit/qcommit/internal/frontend"
+	"github.com/qcommit/qcommit/internal/frontend/report"
+	"github.com/qcommit/qcommit/internal/frontend/sockets"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/security"
+)
+
+// Options configures the endpoints that are not operations on sessions. Every field is optional.
+type Options struct {
+	// GetStatus answers GET /v1/status, and Gatherer GET /metrics. The status page needs both, and shows a
+	// *pb.ClusterStatus.
+	GetStatus func(ctx context.Context) (proto.Message, error)
+	Gatherer  prometheus.Gatherer
+	// FaultHandler is mounted at /debug/faults.
+	FaultHandler http.Handler
+}
+
+// Server serves one HTTP listener.
+type Server struct {
+	options     Options
+	pipeline    *frontend.Pipeline
+	connections *sockets.Set
+	routes      map[string]httpRoute
+	activity    *activityMeter
+	http        *http.Server
+}
+
+// NewServer returns a Server that is not yet serving.
+func NewServer(pipeline *frontend.Pipeline, connections *sockets.Set, options Options) *Server {
+	s := &Server{options: options, pipeline: pipeline, connections: connections, activity: newActivityMeter(time.Now())}
+	s.routes = s.newHTTPRoutes()
+	s.http = &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			connection := getConnection(request.Context())
+			connection.CountRequests(1)
+			defer connection.CountRequests(-1)
+			s.routeRequest(writer, request)
+		}),
+		ConnContext:       withConnection,
+		ReadHeaderTimeout: pipeline.Options.StallTimeout / 2,
+		ReadTimeout:       pipeline.Options.StallTimeout,
+		WriteTimeout:      pipeline.Options.StallTimeout,
+		IdleTimeout:       timeouts.IdleClientConnection,
+		MaxHeaderBytes:    sockets.MaxHeaderSize,
+		// Failed TLS handshakes are logged here, and any remote host can cause them.
+		ErrorLog: slog.NewLogLogger(pipeline.Options.Logger.Handler(), slog.LevelDebug),
+	}
+	return s
+}
+
+// Serve serves listener and closes it. It returns nil after Shutdown or Close.
+func (s *Server) Serve(listener net.Listener) error {
+	isLoopback := security.IsLoopback(listener.Addr().String())
+	s.http.BaseContext = func(net.Listener) context.Context {
+		return context.WithValue(context.Background(), loopbackListenerKey{}, isLoopback)
+	}
+	listener = s.connections.WrapListener(listener)
+	if config := s.pipeline.Options.Security.NewHTTPServerTLS(); config != nil {
+		listener = tls.NewListener(listener, config)
+	}
+	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown closes the listener and waits for the requests in progress, or until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+
+// Close closes the listener and all connections.
+func (s *Server) Close() error { return s.http.Close() }
+
+// connectionKey is the context key of the connection of a request, without TLS.
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, connection net.Conn) context.Context {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func getConnection(ctx context.Context) *sockets.Connection {
+	return ctx.Value(connectionKey{}).(*sockets.Connection)
+}
+
+// recordFailure records the error of request for the route of path. principal is nil unless the caller is
+// authenticated.
+func (s *Server) recordFailure(principal *security.Principal, request *http.Request, path string, err error) {
+	s.pipeline.Reporter.RecordFailure(report.Call{
+		Principal: principal, Address: request.RemoteAddr, Protocol: report.ProtocolHTTP, Operation: path,
+	}, err)
+}

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"io"
+	"math"
+	"net"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/framing"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// startProxy forwards all connections to address, except the first, which it leaves unanswered.
+func startProxy(t *testing.T, address string) string {
+	listener := listenOnLoopback(t)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for isFirst := true; ; isFirst = false {
+			source, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			defer source.Close()
+			if isFirst {
+				continue
+			}
+			if target, err := net.Dial("tcp", address); err == nil {
+				defer target.Close()
+				go func() { _, _ = io.Copy(target, source) }()
+				go func() { _, _ = io.Copy(source, target) }()
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestNodeForwardsThroughRelayIfLeaderIsUnreachable(t *testing.T) {
+	secured := startSecuredFixture(t)
+	for token, leader := range map[string]*fixture{
+		"": startFixture(t, fixtureOptions{}), secured.tokens["writer"]: secured.fixture,
+	} {
+		leaderAddress := startProxy(t, leader.grpcAddress)
+		startNode := func(addresses ...string) *fixture {
+			route := &pb.Route{LastHash: math.MaxUint64, Addresses: addresses, LeaderAddress: leaderAddress}
+			routes := &pb.Routes{Routes: []*pb.Route{route}}
+			return startFixture(t, fixtureOptions{
+				Security: leader.server.Pipeline.Options.Security, GetRoutes: func() *pb.Routes { return routes },
+			})
+		}
+		relay := startNode(leaderAddress)
+		refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS, "not relayed")
+		relay.backend.update(func() { relay.backend.refusal = refusal })
+		origin := startNode(leaderAddress, relay.grpcAddress)
+		request := &pb.CommitRequest{SessionId: "s", Messages: [][]byte{make([]byte, 1<<20)}}
+		origin.backend.update(func() { origin.backend.refusal = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER} })
+		_, err := pb.NewSessionsClient(origin.dial(token)).Commit(t.Context(), request)
+		requireNoError(t, err)
+	}
+}
+
+func TestRelayServesOnlyNodesAndReachesOnlyReplicas(t *testing.T) {
+	f := startSecuredFixture(t)
+	for _, token := range []string{"", f.tokens["writer"]} {
+		_, err := framing.DialRelay(t.Context(), f.grpcAddress, f.grpcAddress, f.tls, &pb.Hello{Token: token})
+		if backend.ConvertError(err).GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			t.Errorf("token %q: error %v, expected PERMISSION_DENIED", token, err)
+		}
+	}
+	nodeTLS, foreignAddress := f.server.Pipeline.Options.Security.NewPeerClientTLS(), startFixture(t, fixtureOptions{}).grpcAddress
+	_, err := framing.DialRelay(t.Context(), f.grpcAddress, foreignAddress, nodeTLS, &pb.Hello{})
+	if backend.ConvertError(err).GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+		t.Errorf("an address without a replica: error %v, expected NOT_FOUND", err)
+	}
+}
