@@ -138,11 +138,7 @@ func TestLeaderWithFullLogHandsOver(t *testing.T) {
 
 // One node crashes at a random time of the blockage, and the third voter returns at another.
 func TestBlockedPartitionSurvivesCrash(t *testing.T) {
-	configure := useSmallDisksWithWholeReserve
-	if *checksKnownBugs {
-		configure = useSmallDisks // elections-exhaust-wal-reserve
-	}
-	runScenario(t, configure, func(s *scenario) {
+	runScenario(t, useSmallDisksWithWholeReserve, func(s *scenario) {
 		defer s.c.disk.SetCapacity(0)
 		_, restart := s.blockLeader()
 		s.store.outageCount--
@@ -201,9 +197,13 @@ func (s *scenario) requireBlockage(leader *machine) {
 }
 
 func TestBlockedLeaderServesReadsAndResumes(t *testing.T) {
+	configure := useSmallDisksWithWholeReserve
+	if *checksKnownBugs {
+		configure = useSmallDisks // elections-exhaust-wal-reserve
+	}
 	for _, remedy := range []string{"free space", "third voter"} {
 		t.Run(remedy, func(t *testing.T) {
-			runScenario(t, useSmallDisksWithWholeReserve, func(s *scenario) {
+			runScenario(t, configure, func(s *scenario) {
 				defer s.c.disk.SetCapacity(0)
 				pending, restart := s.blockLeader()
 				s.readAllSessions()

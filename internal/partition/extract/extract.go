@@ -31,7 +31,7 @@ type StoredRange struct {
 	CoversEveryQuorum bool
 	// DamagedEntryCount is the number of entries that no log has intact.
 	DamagedEntryCount int
-	// LacksSnapshotEntries is true if no log has all entries that a blocked leader's snapshot has replaced, and
+	// LacksSnapshotEntries is true if no log has all entries that a snapshot of release 0.4.0 has replaced, and
 	// neither the newest log nor the bucket shows the publication of its manifest.
 	LacksSnapshotEntries bool
 

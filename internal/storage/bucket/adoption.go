@@ -47,7 +47,7 @@ func (c *IndexCheck) AdoptFlushes(
 }
 
 // advanceManifest is adoptPartitionFlushes, but continues from the copy of a lost successor of manifest if that
-// accounts for more changes. The flush of a blocked leader has no trailer.
+// accounts for more changes. A flush of release 0.4.0 beside a full voter has no trailer.
 func (c *IndexCheck) advanceManifest(
 	ctx context.Context, manifest *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, UnpublishedChanges, error) {
