@@ -18,3 +18,10 @@
   two syncs fewer.
 - **Tests:** `TestRestoredCursorDeliversEachDeleteOrFails`, `TestRolledBackFeedFailsOrConverges`,
   `TestLastBatchMustMatchTheCursorAndThePendingFiles`.
+
+## A snapshot within the last batch
+
+A tester rolled the cursor back to the middle of batch N. A true `--last-batch N` passed, although the session set lacked the rest of that
+batch, and the consumer kept 116 of 200 erased sessions. The set now counts as complete only for a *closed* batch. The first version closed
+a batch only when it saved the cursor, so a broken pipe followed by an erasure needed a new start; the model tests showed that. Every exit now
+closes it. A kill during a batch on standard output still looks like such a snapshot, and is refused after an erasure.

@@ -85,12 +85,19 @@ func OpenFeed(runtime sched.Runtime, store objstore.Store, options FeedOptions) 
 			return nil, errors.Join(err, f.Close())
 		}
 	}
-	f.isSessionSetComplete = options.LastBatch != nil || cursor.Revision == 0
+	f.isSessionSetComplete = cursor.Revision == 0 ||
+		options.LastBatch != nil && *options.LastBatch <= max(set.state.ClosedBatch, set.state.SavedBatch)
 	return f, nil
 }
 
-// Close releases the files. It writes nothing.
-func (f *Feed) Close() error { return errors.Join(f.output.Close(), f.database.Close()) }
+// Close releases the files. It does not save the cursor, but records that an unfinished batch gets no more sessions.
+func (f *Feed) Close() (err error) {
+	if f.isSessionSetComplete && f.state.ClosedBatch < f.state.LastBatch {
+		f.state.ClosedBatch = f.state.LastBatch
+		err = f.writeUpdate(nil, nil)
+	}
+	return errors.Join(err, f.output.Close(), f.database.Close())
+}
 
 const publicationCheckInterval = time.Minute
 
@@ -210,12 +217,14 @@ func (f *Feed) saveCursor() error {
 		return nil
 	}
 	hasBatch := f.encoder != nil
-	if err := f.finishBatch(); err != nil {
-		return fmt.Errorf("write batch %d: %w", f.state.LastBatch, err)
-	}
+	// This precedes the rename of a batch's file, so no consumer of files can have taken a batch that is not closed.
+	f.state.ClosedBatch = f.state.LastBatch
 	f.state.LastRevision++
 	if err := f.writeUpdate(nil, nil); err != nil {
 		return err
+	}
+	if err := f.finishBatch(); err != nil {
+		return fmt.Errorf("write batch %d: %w", f.state.LastBatch, err)
 	}
 	f.cursor.Revision = f.state.LastRevision
 	if err := f.cursor.writeFile(f.options.CursorPath); err != nil {

@@ -165,3 +165,40 @@ func TestInterruptedRunAfterRollbackHidesNoDelete(t *testing.T) {
 		consumer.requireConvergence()
 	})
 }
+
+// snapshottingWriter takes a snapshot of the consumer's cursor files during the first write.
+type snapshottingWriter struct {
+	*consumer
+	rollBack func()
+}
+
+func (w *snapshottingWriter) Write(data []byte) (int, error) {
+	if w.rollBack == nil {
+		w.rollBack = w.snapshotCursor()
+	}
+	return w.consumer.Write(data)
+}
+
+func TestCursorFromWithinTheLastBatchDeliversEachDeleteOrFails(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+			appendAndFlush(c, "earlier")
+			consumer.requireConvergence()
+			c.Append("first", make([]byte, 2<<20)) // exceeds the buffer of the output
+			c.Flush()
+			appendAndFlush(c, "later")
+			writer := &snapshottingWriter{consumer: consumer}
+			consumer.options.Stream = writer
+			consumer.requireConvergence()
+			c.Delete("later")
+			c.Flush()
+			writer.rollBack()
+			if isErased {
+				compactiontest.RunMaintainers(c, 1)
+				consumer.requireError("batch 2 is unfinished")
+			} else {
+				consumer.requireConvergence()
+			}
+		})
+	}
+}

@@ -33,6 +33,11 @@ func (f *Feed) completeSessionSet(ctx context.Context) error {
 	}
 	err := f.source.AddChangedSessions(ctx)
 	if errors.Is(err, bucket.ErrErasedChanges) || f.options.AllowsResync && errors.Is(err, bucket.ErrHistoryReplaced) {
+		if f.options.LastBatch != nil {
+			// A crash during the batch looks like a snapshot of that moment, after which the batch had more sessions.
+			return fmt.Errorf("batch %d is unfinished in the cursor, and %s; the consumer may have sessions that "+
+				"the feed cannot delete, so %s", *f.options.LastBatch, err.Error(), restartAdvice)
+		}
 		return fmt.Errorf("%w: %w", ErrLastBatchRequired, err)
 	}
 	f.isSessionSetComplete = err == nil

@@ -38,6 +38,8 @@ type sessionSetState struct {
 	LastBatch int64 `json:"last_batch"`
 	// SavedBatch is the last batch that a saved cursor is known to cover. The feed does not repeat its changes.
 	SavedBatch int64 `json:"saved_batch,omitempty"`
+	// ClosedBatch is the last batch of which the set is known to have all sessions.
+	ClosedBatch int64 `json:"closed_batch,omitempty"`
 	// The set has the sessions of every cursor with a revision in [FirstRevision, LastRevision].
 	FirstRevision uint64 `json:"first_revision"`
 	LastRevision  uint64 `json:"last_revision"`
