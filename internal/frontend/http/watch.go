@@ -2,6 +2,7 @@ package http
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -18,7 +19,12 @@ import (
 )
 
 // heartbeatComment is ignored by clients. It keeps proxies from closing an idle stream, and reveals a dead connection.
-const heartbeatComment = ":\n\n"
+// It has no blank line, at which some libraries would deliver an event without data.
+const heartbeatComment = ":\n"
+
+// maxEventMessagesSize bounds the encoded messages of an event that has more than one. With the other fields, its line
+// stays below 64 KiB, the default limit of Go's bufio.Scanner.
+const maxEventMessagesSize = 63 << 10
 
 var errClientDisconnected = errors.New("the client has disconnected or stalled")
 
@@ -30,10 +36,9 @@ type eventStream struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	// principal is nil until the first successful authentication.
-	principal *security.Principal
-	// sentCursor is the ID of the last event.
-	sentCursor string
-	heartbeats *time.Ticker
+	principal   *security.Principal
+	hasSentPage bool
+	heartbeats  *time.Ticker
 }
 
 // serveWatch answers only an invalid or denied request with an HTTP error. Every other failure is an event, because
@@ -120,16 +125,21 @@ func (e *eventStream) sendNextPage() error {
 	if page == nil {
 		page = new(pb.ReadResponse)
 	}
-	if len(page.Messages) == 0 && e.sentCursor != "" {
+	if len(page.Messages) == 0 && e.hasSentPage {
 		return nil
 	}
-	e.sentCursor = readcursor.FormatCursor(e.position.Request.SessionId, page)
+	e.hasSentPage = true
 	buffer := grpcwire.BufferPool.Get(estimateJSONSize(page))
 	defer grpcwire.BufferPool.Put(buffer)
-	var event []byte
+	events := (*buffer)[:0]
 	var err error
 	bulk.RunIfLarge(len(*buffer), func() {
-		event, err = appendPageEvent((*buffer)[:0], e.sentCursor, page, e.encoding)
+		for rest := page; rest != nil && err == nil; {
+			var part *pb.ReadResponse
+			part, rest = cutPage(rest, e.encoding)
+			cursor := readcursor.FormatCursor(e.position.Request.SessionId, part)
+			events, err = appendPageEvent(events, cursor, part, e.encoding)
+		}
 	})
 	if err != nil {
 		return err
@@ -137,7 +147,39 @@ func (e *eventStream) sendNextPage() error {
 	output := &getConnection(ctx).Output
 	output.StartTransfer()
 	defer output.EndTransfer()
-	return e.sendText(event)
+	return e.sendText(events)
+}
+
+// cutPage returns the part of page that fits into one event, and the remainder or nil.
+func cutPage(page *pb.ReadResponse, encoding messageEncoding) (part, rest *pb.ReadResponse) {
+	size := 0
+	for index, message := range page.Messages {
+		if encoding == encodingBase64 {
+			size += base64.StdEncoding.EncodedLen(len(message)) + len(`"",`)
+		} else {
+			size += len(message) + len(",")
+		}
+		if len(page.CommitTimes) > 0 {
+			size += len(`"2006-01-02T15:04:05.000000Z",`)
+		}
+		if size > maxEventMessagesSize && index > 0 {
+			return slicePage(page, 0, index), slicePage(page, index, len(page.Messages))
+		}
+	}
+	return page, nil
+}
+
+// slicePage returns the page with page.Messages[start:end].
+func slicePage(page *pb.ReadResponse, start, end int) *pb.ReadResponse {
+	part := &pb.ReadResponse{
+		Messages: page.Messages[start:end], HasMore: page.HasMore || end < len(page.Messages),
+		FirstIndex: page.FirstIndex + uint64(start), NextIndex: page.FirstIndex + uint64(end),
+		Version: page.Version, RewriteVersion: page.RewriteVersion, ClusterId: page.ClusterId,
+	}
+	if len(page.CommitTimes) > 0 {
+		part.CommitTimes = page.CommitTimes[start:end]
+	}
+	return part
 }
 
 // startHeartbeats checks the credentials and sends comments during a read, which without a quorum outlasts its

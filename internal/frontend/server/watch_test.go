@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -148,11 +149,48 @@ func TestInterruptedReadOnAFollowerIsUnavailable(t *testing.T) {
 
 func TestEventStreamOfMissingSessionHasCursor(t *testing.T) {
 	f := startFixture(t, fixtureOptions{StallTimeout: time.Minute})
-	const expected = ":\n\nid: w1-d24ec4f1a98c6e5b-0-0\ndata: {\"messages\":[],"
+	const expected = ":\nid: w1-d24ec4f1a98c6e5b-0-0\ndata: {\"messages\":[],"
 	stream := bufio.NewReader(f.openEventStream("/v1/watch?session_id=a&last_count=1"))
 	for offset := range len(expected) {
 		if actual, err := stream.ReadByte(); actual != expected[offset] {
 			t.Fatalf("the stream has %q, %v after %q; expected %q", actual, err, expected[:offset], expected)
+		}
+	}
+}
+
+func TestLongHistoryIsSentInShortLines(t *testing.T) {
+	const firstIndex, messageCount = 5, 3000
+	f := startFixture(t, fixtureOptions{})
+	f.backend.update(func() {
+		f.backend.sessions["a"] = &pb.ReadResponse{
+			Messages:    slices.Repeat([][]byte{[]byte(strings.Repeat("1", 100))}, messageCount),
+			CommitTimes: make([]int64, messageCount), FirstIndex: firstIndex, NextIndex: firstIndex + messageCount,
+			Version: 9, RewriteVersion: 7,
+		}
+	})
+	for _, encoding := range []string{"json", "base64"} {
+		lines := bufio.NewScanner(f.openEventStream("/v1/watch?session_id=a&encoding=" + encoding))
+		for nextIndex, previousLine := firstIndex, ""; nextIndex < firstIndex+messageCount; {
+			if previousLine = lines.Text(); !lines.Scan() {
+				t.Fatalf("the stream ends at index %d with %v", nextIndex, lines.Err())
+			}
+			data, isData := strings.CutPrefix(lines.Text(), "data: ")
+			if !isData {
+				continue
+			}
+			var page struct {
+				Messages    []json.RawMessage
+				CommitTimes []string `json:"commit_times"`
+			}
+			requireNoError(t, json.Unmarshal([]byte(data), &page))
+			endIndex := nextIndex + len(page.Messages)
+			expected := fmt.Sprintf(`"first_index":%d,"next_index":%d,"version":9,"has_more":%t`,
+				nextIndex, endIndex, endIndex < firstIndex+messageCount)
+			if !strings.Contains(data, expected) || len(page.CommitTimes) != len(page.Messages) ||
+				!strings.HasSuffix(previousLine, fmt.Sprint("-7-", endIndex)) {
+				t.Fatalf("the event with %q lacks %s, its cursor or its commit times", previousLine, expected)
+			}
+			nextIndex = endIndex
 		}
 	}
 }
