@@ -29,12 +29,12 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Resume partitions that wait for lost nodes or the store, or whose disks are older than the bucket",
 		Long: "Declare the disks of the named nodes (addresses or IDs) permanently lost, " +
 			"and resume each group that has no\n" +
-			"quorum without them, or waits for them, from its newest surviving log. Without --force, only report what\n" +
-			"would happen.\n\n" +
+			"quorum without them, or waits for them, from its newest surviving log. Without --force, only\n" +
+			"report what would happen.\n\n" +
 			recoverWarning + "\n\nWith --from-bucket: suspend writes, flush, and restart all nodes except the\n" +
 			"named ones as a new cluster with the content of the bucket.\n\n" + fromBucketWarning +
-			"\n\nWith --without-store: let the partitions whose replicas have all restarted serve during an outage of\n" +
-			"the object store.\n\n" + withoutStoreWarning,
+			"\n\nWith --without-store: let the partitions whose replicas have all restarted serve during an\n" +
+			"outage of the object store.\n\n" + withoutStoreWarning,
 		Example: "  qcommit recover --endpoints 10.0.0.1:7400 10.0.0.2:7400 10.0.0.3:7400 --force",
 		Args: withUsageHint(func(command *cobra.Command, arguments []string) error {
 			if request.FromBucket || request.WithoutStore {
@@ -53,7 +53,7 @@ func newRecoverCommand() *cobra.Command {
 			}
 			if err := flags.printMessage(command.OutOrStdout(), response, func() {
 				if request.WithoutStore {
-					printRecoveredGroups(command.OutOrStdout(), "that wait for the object store", response.WaitingGroups)
+					printRecoveredGroups(command.OutOrStdout(), "that wait for the store", response.WaitingGroups)
 					fmt.Fprintln(command.OutOrStdout(), withoutStoreWarning)
 				} else {
 					printRecovery(command.OutOrStdout(), response)
@@ -74,6 +74,8 @@ func newRecoverCommand() *cobra.Command {
 		"continue from the content of the bucket, as a new cluster on the same nodes")
 	command.Flags().BoolVar(&request.AllowMissingData, "allow-missing-data", false,
 		"with --from-bucket, continue although objects are missing or damaged")
+	command.Flags().BoolVar(&request.WithoutStore, "without-store", false,
+		"let partitions whose replicas have all restarted serve during an outage of the object store")
 	return command
 }
 
@@ -83,7 +85,8 @@ func printRecovery(output io.Writer, response *pb.RecoverResponse) {
 		printRecoveredGroups(output, "in which a restarted replica waits for a lost node", response.WaitingGroups)
 	}
 	if len(response.Groups) == 0 && len(response.WaitingGroups) > 0 {
-		fmt.Fprintln(output, "No acknowledged commit is lost, unless a restarted node's disk is damaged or an older copy.")
+		fmt.Fprintln(output,
+			"No acknowledged commit is lost, unless a restarted node's disk is damaged or an older copy.")
 	} else {
 		printRecoveredGroups(output, "without a quorum", response.Groups)
 	}

@@ -28,6 +28,7 @@ func TestTwoNodesRecoverWithoutThird(t *testing.T) {
 	load := f.startLoad(bench.Options{})
 	f.KillNodes()
 	requireNoError(t, f.Nodes[1].Start(), f.Nodes[2].Start())
+	f.declareAwaitedNodeLost(f.Nodes[1])
 	load.waitForCommits()
 	load.finishAndVerify()
 }

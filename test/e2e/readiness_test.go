@@ -52,7 +52,9 @@ func TestReadyzFailsWithoutQuorum(t *testing.T) {
 	f.Nodes[1].Kill()
 	f.Nodes[2].Kill()
 	f.waitUntilUnready(f.Nodes[0], "no leader")
-	requireNoError(t, f.Nodes[1].Start(), f.Nodes[1].WaitUntilReady(f.ctx), f.Nodes[0].WaitUntilReady(f.ctx))
+	requireNoError(t, f.Nodes[1].Start())
+	f.declareAwaitedNodeLost(f.Nodes[0])
+	requireNoError(t, f.Nodes[1].WaitUntilReady(f.ctx), f.Nodes[0].WaitUntilReady(f.ctx))
 	f.commitMessages("chat/1", "first")
 }
 

@@ -37,7 +37,23 @@ func (f *fixture) waitForAdvice(text string) {
 func (f *fixture) resumeWithoutStore() {
 	f.t.Helper()
 	f.waitForAdvice("qcommit recover --without-store")
-	requireNoError(f.t, f.runRecover("--without-store", "--force"))
+	requireNoError(f.t, f.runRecover("--without-store", "--force"), f.WaitUntilReady(f.ctx))
+}
+
+// declareAwaitedNodeLost runs the command that the status of observer names for replicas that need a stopped node.
+func (f *fixture) declareAwaitedNodeLost(observer *devcluster.Node) {
+	f.t.Helper()
+	var nodeIDs string
+	waitUntil(f.ctx, f.t, func() error {
+		status, err := observer.GetStatus(f.ctx)
+		for _, problem := range status.GetProblems() {
+			if _, nodeIDs, _ = strings.Cut(problem.Action, "lost, run: qcommit recover "); nodeIDs != "" {
+				return nil
+			}
+		}
+		return fmt.Errorf("problems = %v, %w; expected a recover command", status.GetProblems(), err)
+	})
+	requireNoError(f.t, f.runRecover(append(strings.Fields(nodeIDs), "--force")...))
 }
 
 // removeOldLogs waits until the cluster is healthy without the logs that its nodes have quarantined.

@@ -49,7 +49,11 @@ func TestSessionsStayReadableThroughOutageFailoverAndRestarts(t *testing.T) {
 		requireNoError(t, node.Stop(), node.Start(), node.WaitUntilReady(f.ctx))
 		f.runTurns(histories)
 	}
-	f.restartAllNodes()
+	f.KillNodes()
+	for _, node := range f.Nodes {
+		requireNoError(t, node.Start())
+	}
+	f.resumeWithoutStore()
 	f.runTurns(histories)
 }
 

@@ -12,17 +12,16 @@ import (
 
 // A waiting group has a quorum, so a recovery does not force it. Its replicas only need permission to continue.
 
-// addGroupIfWaiting adds group to the response, and returns true, if isWaiting is true for one of its replicas.
-func (r *recovery) addGroupIfWaiting(group *survivingGroup, isWaiting func(survivingReplica) bool) bool {
+// addGroupIfWaiting adds group to the response if isWaiting is true for one of its replicas.
+func (r *recovery) addGroupIfWaiting(group *survivingGroup, isWaiting func(survivingReplica) bool) {
 	if !slices.ContainsFunc(group.replicas, isWaiting) {
-		return false
+		return
 	}
 	newest := group.findNewestReplica()
 	r.response.WaitingGroups = append(r.response.WaitingGroups, &pb.RecoveredGroup{
 		Name:            clustermap.FormatGroupID(group.record.FirstHash),
 		SurvivorAddress: newest.node.Address, LastIndex: newest.LastIndex,
 	})
-	return true
 }
 
 // listWaitingGroups adds the groups that continue by themselves once their replicas learn of the loss.
@@ -43,11 +42,11 @@ func (r *recovery) listWaitingGroups(context.Context) error {
 // resumeWithoutStore ends the wait of the partitions whose replicas have all restarted in a store outage.
 func (r *recovery) resumeWithoutStore(ctx context.Context) error {
 	for _, group := range r.collectGroups() {
-		if r.addGroupIfWaiting(group, func(replica survivingReplica) bool { return replica.AwaitsStore }) {
-			r.loss.GroupsWithoutStore = append(r.loss.GroupsWithoutStore, group.record.FirstHash)
-		}
+		r.addGroupIfWaiting(group, func(replica survivingReplica) bool { return replica.AwaitsStore })
+		// A partition that is still starting does not report its wait yet.
+		r.loss.GroupsWithoutStore = append(r.loss.GroupsWithoutStore, group.record.FirstHash)
 	}
-	if !r.request.Force || len(r.loss.GroupsWithoutStore) == 0 {
+	if !r.request.Force || len(r.response.WaitingGroups) == 0 {
 		return nil
 	}
 	nodes := r.listAnsweringNodes()
