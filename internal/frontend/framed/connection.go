@@ -22,7 +22,8 @@ import (
 const (
 	// maxInlineWork bounds the frontend.EstimateWork that one connection takes from one pass of its request poller.
 	maxInlineWork = 256 << 10
-	// A frame with more bytes or more frontend.EstimateWork is worth a goroutine, which validates it beside the passes.
+	// MaxInlineFrameSize and maxInlineFrameWork bound a frame that a pass handles. A larger one is worth a goroutine,
+	// which validates it beside the passes.
 	MaxInlineFrameSize = 32 << 10
 	maxInlineFrameWork = 96 << 10
 	// maxInlineResponseSize bounds a batch that is written without a goroutine of its own.

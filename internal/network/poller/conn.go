@@ -120,10 +120,10 @@ func (c *Conn) Close() error {
 func (c *Conn) PauseInput(duration time.Duration) { c.pause = duration }
 
 // GetInputLag, called from ReceiveMessage, returns a lower bound of the time for which the message has been unread.
-func (c *Conn) GetInputLag() time.Duration { return c.socket.backlog.messageAge }
+func (c *Conn) GetInputLag() time.Duration { return c.socket.unread.messageAge }
 
 func (c *Conn) receiveMessage(source *prefixedReader) error {
-	c.socket.backlog.addMessage(time.Now(), len(source.prefix) > 0, c.socket.getUnreadSize)
+	c.socket.unread.addMessage(time.Now(), len(source.prefix) > 0, c.socket.getUnreadSize)
 	return c.handler.ReceiveMessage(source)
 }
 
@@ -180,12 +180,12 @@ func (c *Conn) receiveRemainder() {
 // goroutine busy. It then registers c.
 func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
 	c.socket.waitFile = c.socket.acquireWaitFile()
-	c.socket.backlog = inputBacklog{}
+	c.socket.unread = unreadInput{}
 	source := &prefixedReader{prefix: prefix, rest: c}
 	for isBusy := true; isBusy && err == nil; source.size = 0 {
 		err = c.receiveUntil(source, time.Now().Add(busyWindow))
 		// On a busy processor, a window can end with little input received and much unread.
-		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize || !c.socket.backlog.isEmpty()
+		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize || !c.socket.unread.isEmpty()
 	}
 	releaseWaitFile(c.socket.waitFile)
 	c.socket.waitFile = nil
@@ -201,7 +201,7 @@ func (c *Conn) receiveUntil(source *prefixedReader, deadline time.Time) error {
 			return err
 		}
 		if !c.socket.hasInput() {
-			c.socket.backlog = inputBacklog{}
+			c.socket.unread = unreadInput{}
 			if c.socket.waitUntilReady(unix.POLLIN, deadline) != nil {
 				return nil
 			}

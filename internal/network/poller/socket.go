@@ -34,8 +34,8 @@ type socket struct {
 	// With isBuffered, Write only appends to output, because crypto/tls cannot resume a write.
 	isBuffered bool
 
-	// backlog belongs to the reader, which resets it whenever it finds no input.
-	backlog inputBacklog
+	// unread belongs to the reader, which resets it whenever it finds no input.
+	unread unreadInput
 	// waitFile, if set, serves the reader's waits, which otherwise duplicate the descriptor each time.
 	waitFile *os.File
 
@@ -85,14 +85,14 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.remainingCallCount--
 	for {
 		size, err := s.transfer(readDescriptor, buffer)
-		s.backlog.readSize += int64(size)
+		s.unread.readSize += int64(size)
 		if size == 0 && err == nil && len(buffer) > 0 {
 			return 0, io.EOF
 		}
 		if s.isPolling || !errors.Is(err, errWouldBlock) {
 			return size, err
 		}
-		s.backlog = inputBacklog{}
+		s.unread = unreadInput{}
 		if err := s.waitUntilReady(unix.POLLIN, s.readDeadline); err != nil {
 			return 0, err
 		}

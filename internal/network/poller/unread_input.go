@@ -5,9 +5,9 @@ import "time"
 // sampleInterval is the minimum time between two samples of a socket's unread size.
 const sampleInterval = 10 * time.Millisecond
 
-// inputBacklog measures the age of messages while the reader of a socket has not caught up with its input. The zero
+// unreadInput measures the age of messages while the reader of a socket has not caught up with its input. The zero
 // value means that it has.
-type inputBacklog struct {
+type unreadInput struct {
 	// readSize counts the bytes that have left the socket.
 	readSize       int64
 	nextSampleTime time.Time
@@ -17,16 +17,16 @@ type inputBacklog struct {
 	messageAge time.Duration
 }
 
-// inputSample states that the first arrivedSize bytes of a backlog had arrived at time.
+// inputSample states that the first arrivedSize bytes of the unread input had arrived at time.
 type inputSample struct {
 	time        time.Time
 	arrivedSize int64
 }
 
-func (b *inputBacklog) isEmpty() bool { return b.nextSampleTime.IsZero() }
+func (b *unreadInput) isEmpty() bool { return b.nextSampleTime.IsZero() }
 
 // addMessage sets messageAge. isBuffered means that the first byte of the message has already left the socket.
-func (b *inputBacklog) addMessage(now time.Time, isBuffered bool, getUnreadSize func() int) {
+func (b *unreadInput) addMessage(now time.Time, isBuffered bool, getUnreadSize func() int) {
 	if b.isEmpty() {
 		b.nextSampleTime = now.Add(sampleInterval)
 	} else if !now.Before(b.nextSampleTime) {
