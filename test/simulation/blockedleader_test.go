@@ -47,6 +47,9 @@ func (s *scenario) exceedVoterCapacity() {
 	for usedBytes := s.a.disk.GetUsedBytes(); s.a.disk.GetUsedBytes() < usedBytes+backlogSize; {
 		s.requireWrite(s.newLargeAppend(s.sessions[0].id))
 	}
+	if s.getFirstReplica(s.b).IsElected() { // The balancer reacts to the leaderships that s.c has handed over.
+		s.a, s.b = s.b, s.a
+	}
 }
 
 func (s *scenario) waitUntilBlocked(leader *machine) {
