@@ -29,11 +29,12 @@ uncommitted log that let a new leader read are deleted.
 - The partition neither commits nor flushes until the disk has space or the third node returns. Its backlog can be on one live disk meanwhile.
   The space does not return by itself, because the blocked partitions hold it.
 - If the missing node was the leader, reads stop too.
+- After a restart of either running node, free space no longer suffices: the partition waits for the third node or for `recover`.
 - The disk stays full for longer, so the flush records of other partitions use more of the WAL's reserve. With a sixteenth of the real reserve, the
   simulation exhausted it, and those partitions stopped too until the disk had space. `TestBlockedLeaderServesReadsAndResumes` uses the real size.
 
 On real processes, with one disk of 48 MiB, a backlog of 80 MB and one node killed, all six partitions were blocked. The bucket had none of
-802 acknowledged commits, and 17 of 41 sampled sessions were readable.
+802 acknowledged commits, and 17 of 41 sampled sessions were readable. Once the disk was enlarged, a flush finished within 2 s.
 
 ## What remains of the mechanism
 
@@ -42,3 +43,6 @@ and `extract` still reads it. `test/simulation/unpublishedsnapshot_test.go` writ
 
 A follower ignores the snapshot of a blocked 0.4.0 leader, which then waits like a current one. It does accept the ordinary checkpoint of a
 leader that has installed one, because that is committed, and an idle partition never replaces it.
+
+Both cases ran once on real processes. A current voter installed no snapshot from six blocked leaders of 0.4.0. A cluster of 0.4.0 was killed after its
+voter's first snapshot and before any publication, and then upgraded. In both runs, all of about 800 acknowledged commits were readable and reached the bucket.

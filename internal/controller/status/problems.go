@@ -36,8 +36,8 @@ var problemKinds = []problemKind{
 		"Correct --store, or copy the missing objects into the bucket. Commits continue until the buffer is full."},
 	{"partition_unavailable", "Partitions without a leader refuse commits and reads", recoverAction},
 	{"partition_blocked", "Partitions whose quorum needs a full disk neither commit nor flush",
-		"Free space on the full disk or enlarge it, or start the missing node. The partitions then resume by " +
-			"themselves. Delete nothing under wal."},
+		"Start the missing node, or free space on the full disk or enlarge it without restarting either running " +
+			"node. The partitions then resume by themselves. Delete nothing under wal."},
 	{"data_damaged", "Objects in the bucket are damaged or missing, so reads fail with data_loss", damageAction},
 	{
 		"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; " +
