@@ -58,6 +58,10 @@ The second row could resume by itself if a new identity at the silent voter's ad
 A node whose volume is not mounted, or a pod that has received the address, looks the same, and the voter's disk then still exists. One
 rolled-back disk would overwrite a commit that this disk holds. Only an operator knows that a disk is gone, so the status names the command.
 
+An old disk is different. The audit restarts all nodes, one from a snapshot. That node retired its identity, and the others then waited for
+it forever, which we had not foreseen. The retired node knows its former ID, and that its own disk was the faulty one. Its frames now name
+that ID, which then counts as lost.
+
 ## Effects on the tests
 
 Four planted bugs were no longer caught after the change, although their tests passed. The new wait masked one. Elections and edits around

@@ -52,7 +52,9 @@ func (n *Node) waitUntil(isDone func() bool) error {
 func (n *Node) reportQuarantinedLogs() error {
 	return n.waitUntil(func() bool {
 		names, err := n.config.FS.List(".")
-		exists := slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, quarantinedLogInfix) })
+		exists := slices.ContainsFunc(names, func(name string) bool {
+			return strings.Contains(name, quarantinedLogInfix)
+		})
 		mayExist := exists || err != nil
 		n.agent.SetHasQuarantinedLog(mayExist)
 		return !mayExist

@@ -19,10 +19,14 @@ func (n *Node) openLoop(store objstore.Store, signal sched.Signal) error {
 	if err != nil {
 		return err
 	}
+	retiredNodeIDs, err := n.listRetiredNodeIDs()
+	if err != nil {
+		return err
+	}
 	n.host = shard.NewLoop(shard.Options{
 		Runtime: c.Runtime, Log: n.log, Identity: nodeIdentity, NodeState: &peers.NodeState{}, Scheduler: n.scheduler,
 		Formats: n.formats, Verifier: n.verifier, Tombstones: rollback.NewTombstones(n.ctx, c.Runtime, n.tasks, store),
-		Logger: c.Logger, Network: c.Network, Registerer: c.Registerer, Signal: signal,
+		Logger: c.Logger, Network: c.Network, Registerer: c.Registerer, Signal: signal, RetiredNodeIDs: retiredNodeIDs,
 	})
 	return nil
 }

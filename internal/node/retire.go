@@ -20,7 +20,8 @@ const (
 	abandonedLogInterval = 2 * time.Second
 )
 
-// The kinds of logs that a node quarantines. The directory is KIND-wal-RANDOM-CLUSTER.
+// The kinds of logs that a node quarantines. The directory is KIND-wal-RANDOM-CLUSTER, followed by -NODE
+// for a retiredLog that was an old copy.
 const (
 	// A retiredLog stays until its cluster has replaced its replicas. In another cluster it is abandoned.
 	retiredLog = "retired"
@@ -58,6 +59,9 @@ func (n *Node) retire(cause error) error {
 		clusterID = n.host.ClusterID()
 	}
 	fs, name := n.config.FS, fmt.Sprintf("%s-wal-%016x-%016x", kind, n.config.Runtime.Uint64(), clusterID)
+	if kind == retiredLog && errors.Is(cause, replication.ErrOldDisk) {
+		name += fmt.Sprintf("-%016x", n.host.NodeID())
+	}
 	n.config.Logger.Error(message, "cause", cause, "retired_directory", name)
 	if err := errors.Join(fs.Rename(logDirectory, name), fs.SyncDirectory(".")); err != nil {
 		return fmt.Errorf("quarantine the log after %q: %w", cause.Error(), err)
@@ -71,6 +75,18 @@ func needsRetirement(failure error) bool {
 	isUnusable := errors.Is(failure, replication.ErrOldDisk) || errors.Is(failure, logstore.ErrCorrupt)
 	return isAbandoned || isUnusable || errors.Is(failure, replication.ErrDivergedLog) ||
 		errors.Is(failure, controller.ErrDecommissioned)
+}
+
+// listRetiredNodeIDs returns the identities that this data directory has given up because it was an old copy.
+func (n *Node) listRetiredNodeIDs() (nodeIDs []uint64, err error) {
+	names, err := n.config.FS.List(".")
+	for _, name := range names {
+		var nodeID uint64
+		if _, err := fmt.Sscanf(name, retiredLog+"-wal-%x-%x-%x", new(uint64), new(uint64), &nodeID); err == nil {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs, err
 }
 
 // loadOldLogs lists the logs that were quarantined, and passes them to the agent.

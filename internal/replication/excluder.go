@@ -86,6 +86,7 @@ func getOtherVoters(membership *rpb.Membership, replicaID uint64) (first, second
 // resumeExclusion follows the load of the replica.
 func (e *excluder) resumeExclusion() {
 	e.syncedRecord = e.metadata.Exclusion
+	e.check.excludedAtStartID = e.syncedRecord.GetExcludedReplicaId()
 	e.exclusion.Resume(decodeExclusionRecord(e.syncedRecord))
 	e.progress.isStoredByPartner = e.exclusion.IsActive()
 }
@@ -138,7 +139,8 @@ func (e *excluder) tick() {
 	}
 	if silent, partner := e.findSilentVoter(); silent != nil {
 		// After a pause or an isolation of this node, the other voters do not return at the same instant.
-		silenceStart := max(e.host.GetMemberPeer(silent).Keepalives.LastReceive, e.host.GetMemberPeer(partner).ContactStart)
+		silenceStart := max(e.host.GetMemberPeer(silent).Keepalives.LastReceive,
+			e.host.GetMemberPeer(partner).ContactStart)
 		isShutdown := e.host.RefusesLeadership() || e.host.GetMemberPeer(silent).RefusesLeadership
 		if isShutdown || e.host.Now()-silenceStart >= timeouts.ExclusionSilence {
 			e.requestStart()

@@ -48,6 +48,8 @@ type nodeView interface {
 	GetAddress(member *rpb.Member) string
 	GetMemberPeer(member *rpb.Member) *peers.Peer
 	IsNodeRemoved(nodeID uint64) bool
+	// IsNodeRetired reports whether a live peer has given up that identity because its disk was an old copy.
+	IsNodeRetired(nodeID uint64) bool
 	GetScheduler() *pacing.Scheduler
 	RefusesLeadership() bool
 	// DrawDelay returns a random delay of one to two times base.

@@ -36,6 +36,9 @@ type RejoinCheck struct {
 	isLogUnverified bool
 	evidence        []*reporterEvidence
 
+	// excludedAtStartID is the replica that the record on the disk excluded when this one was loaded, or 0.
+	excludedAtStartID uint64
+
 	closedAt  time.Duration
 	startWait startWait
 	reports   map[uint64]voterReport // by replica ID
@@ -119,16 +122,22 @@ func (c *RejoinCheck) IsLogVerified() bool { return !c.isLogUnverified }
 // MarkLogVerified makes IsLogVerified true until the next start of the node.
 func (c *RejoinCheck) MarkLogVerified() { c.isLogUnverified = false }
 
+// inheritVerification ignores a voter that was excluded, and so has not seen whether the others continued.
 func (c *RejoinCheck) inheritVerification(report *rpb.ReplicaReport) {
-	if isVoter(c.knownMembership, report.ReplicaId) && (report.IsLogVerified || report.IsReady) {
+	if isVoter(c.knownMembership, report.ReplicaId) && report.ReplicaId != c.excludedAtStartID &&
+		(report.IsLogVerified || report.IsReady) {
 		c.MarkLogVerified()
 	}
 }
 
-// isLost reports whether the cluster has removed the node of member, or that node has no such replica.
+// isLost reports whether the cluster has removed the node of member, that node has no such replica, or it has retired
+// with an old disk. That is the one disk fault of the fault model, so this replica's disk is then intact. An empty
+// node at the same address shows nothing, because the member's disk may still exist.
 func (c *RejoinCheck) isLost(member *rpb.Member) bool {
 	replicaID, hasAnswered := c.replicaIDs[member.NodeId]
-	return c.host.IsNodeRemoved(member.NodeId) || hasAnswered && replicaID != member.ReplicaId
+	// A copy of a disk can retire while the original runs.
+	isRetired := c.host.IsNodeRetired(member.NodeId) && !c.host.GetMemberPeer(member).IsLive(c.host.Now())
+	return c.host.IsNodeRemoved(member.NodeId) || isRetired || hasAnswered && replicaID != member.ReplicaId
 }
 
 // addReport reports whether a new round has started.
@@ -194,7 +203,8 @@ func (c *RejoinCheck) describeWait() string {
 			silent = append(silent, c.host.GetAddress(member))
 		}
 	}
-	if !c.options.Verifier.GetState(c.host.Now()).IsVerified || slices.ContainsFunc(c.evidence, (*reporterEvidence).needsStore) {
+	if !c.options.Verifier.GetState(c.host.Now()).IsVerified ||
+		slices.ContainsFunc(c.evidence, (*reporterEvidence).needsStore) {
 		return fmt.Sprintf(
 			"after its start the replica needs an answer from %v, or from the object store and a majority", silent)
 	}

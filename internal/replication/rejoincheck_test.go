@@ -11,13 +11,13 @@ import (
 
 func TestRejoinWithoutTheLastVoter(t *testing.T) {
 	for _, test := range []struct {
-		isUnverifiedQuorumStart bool
-		timeout                 time.Duration
-		expectedTerm            uint64
+		isUnverified bool
+		timeout      time.Duration
+		expectedTerm uint64
 	}{{false, timeouts.RejoinSilence, 7}, {true, timeouts.LateVoter, 7 + termGap}} {
 		f := newFixture(t, 1)
 		c := startRejoinCheck(f)
-		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isUnverifiedQuorumStart}
+		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isUnverified}
 		report.Round = &c.round
 		report.Exclusion = &rpb.ExclusionRecord{ExcludedReplicaId: 3, PartnerReplicaId: 1, Id: 8, PartnerId: 9}
 		c.addReport(report)
@@ -29,9 +29,9 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 		f.now++
 		c.readTombstones()
 		hasPassed := c.TryPass(c.buildView())
-		term, isUnverifiedQuorumStart := c.chooseStartTerm()
-		if !hasPassed || term != test.expectedTerm || isUnverifiedQuorumStart != test.isUnverifiedQuorumStart {
-			t.Errorf("%+v: hasPassed is %t, the term %d and isUnverifiedQuorumStart %t", test, hasPassed, term, isUnverifiedQuorumStart)
+		term, isUnverified := c.chooseStartTerm()
+		if !hasPassed || term != test.expectedTerm || isUnverified != test.isUnverified {
+			t.Errorf("%+v: hasPassed is %t, the term %d and isUnverified %t", test, hasPassed, term, isUnverified)
 		}
 	}
 }
@@ -47,7 +47,9 @@ func startRejoinCheck(f *fixture) *RejoinCheck {
 func TestRejoinNeedsReportOfPendingVoter(t *testing.T) {
 	f := newFixture(t, 1)
 	c := startRejoinCheck(f)
-	c.addReport(&rpb.ReplicaReport{ReplicaId: 2, Round: &c.round, PendingVoters: []*rpb.Member{{ReplicaId: 4, NodeId: 4}}})
+	c.addReport(&rpb.ReplicaReport{
+		ReplicaId: 2, Round: &c.round, PendingVoters: []*rpb.Member{{ReplicaId: 4, NodeId: 4}},
+	})
 	c.addReport(&rpb.ReplicaReport{ReplicaId: 3, Round: &c.round})
 	if c.TryPass(c.buildView()) {
 		t.Fatal("the check has passed without the report of replica 4")

@@ -68,6 +68,13 @@ func (c *Connections) GetAddress(member *rpb.Member) string {
 	return c.GetMemberPeer(member).Address
 }
 
+// IsNodeRetired implements replication.Host.
+func (c *Connections) IsNodeRetired(nodeID uint64) bool {
+	return slices.ContainsFunc(c.sortedPeers, func(p *peers.Peer) bool {
+		return slices.Contains(p.RetiredNodeIDs, nodeID) && p.IsLive(c.loop.now)
+	})
+}
+
 // IsNodeRemoved implements replication.Host.
 func (c *Connections) IsNodeRemoved(nodeID uint64) bool {
 	return c.options.NodeState.IsNodeRemoved(nodeID)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"log/slog"
+	"slices"
 
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
@@ -56,6 +57,7 @@ func (c *Connections) sendFrame(p *peers.Peer) {
 	usage := c.loop.application.GetBufferUsage()
 	frame.BufferFill, frame.IsIndexFull = buffer.EncodeLevel(usage.Level), usage.IsIndexFull()
 	frame.RefusesLeadership, frame.IsDegraded = c.loop.RefusesLeadership(), c.loop.groups.IsDegraded()
+	frame.RetiredNodeIds = c.options.RetiredNodeIDs
 	frame.IsIdle = c.loop.IsIdle()
 	frame.Impairments = uint32(c.options.NodeState.GetHealthFlags())
 	p.FillFrame(c.loop.now, frame)
@@ -97,8 +99,14 @@ func (f frameHandler) HandleMessage(data []byte) {
 func (f frameHandler) HandleDisconnect(address string) { f.disconnects.Push(address) }
 
 func (c *Connections) handleFrame(frame *rpb.Frame) {
-	if frame.ProtocolVersion != protocolVersion || frame.ClusterId != c.loop.ClusterID() || frame.ToNodeId != c.loop.NodeID() ||
-		frame.Position == nil || c.IsNodeRemoved(frame.FromNodeId) {
+	if frame.ProtocolVersion != protocolVersion || frame.ClusterId != c.loop.ClusterID() || frame.Position == nil ||
+		c.IsNodeRemoved(frame.FromNodeId) {
+		return
+	}
+	if frame.ToNodeId != c.loop.NodeID() {
+		if slices.Contains(c.options.RetiredNodeIDs, frame.ToNodeId) {
+			c.GetFrame(c.getPeer(frame.FromNodeId, frame.FromAddress), true) // The sender may wait for that identity.
+		}
 		return
 	}
 	if c.options.Formats.AdmitPeer(frame.FromAddress, getAnnouncedVersion(frame)) != nil {
@@ -115,6 +123,7 @@ func (c *Connections) handleFrame(frame *rpb.Frame) {
 	if !isEchoed {
 		return
 	}
+	p.RetiredNodeIDs = frame.RetiredNodeIds
 	previousLevel := p.BufferLevel
 	p.RecordFrame(c.loop.now, frame, c.loop.IsIdle())
 	c.loop.groups.HandleLevelChange(previousLevel, p.BufferLevel)

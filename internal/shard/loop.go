@@ -49,7 +49,9 @@ type Options struct {
 	Formats    *clusterformat.Gate
 	Verifier   replication.DiskVerifier
 	Tombstones replication.Tombstones
-	Logger     *slog.Logger
+	// RetiredNodeIDs is the value of Frame.RetiredNodeIds.
+	RetiredNodeIDs []uint64
+	Logger         *slog.Logger
 
 	// These belong to one loop.
 	Network    transport.Network

@@ -173,7 +173,9 @@ func (sim *simulatedCluster) failBesideDeadNode(target *machine) {
 	}
 	sim.loseDisk(other, "rollback beside a dead node", func() {
 		// The position records then reveal nothing.
-		sim.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("witness/")} }
+		sim.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut("witness/")}
+		}
 		inject(true)
 		sim.store.intercept = nil
 	})

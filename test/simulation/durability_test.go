@@ -102,7 +102,6 @@ func TestOldDiskDoesNotVoteWhileOtherHolderIsDown(t *testing.T) {
 		unblock()
 		s.requireNoService(10 * time.Second)
 		release()
-		s.startOperator()
 	})
 }
 

@@ -259,9 +259,7 @@ func TestRestartBesideStalledLogIsServed(t *testing.T) {
 // requireWaitCommand requires that command is the only one that the status names for waiting replicas.
 func (s *scenario) requireWaitCommand(command string) {
 	s.waitForProblemCode("replica_waiting")
-	status, err := callMachine(s.simulatedCluster, s.b, time.Minute, func(ctx context.Context) (*pb.ClusterStatus, error) {
-		return s.b.node.Agent().GetStatus(ctx)
-	})
+	status, err := s.getStatus(s.b)
 	hasCommand := func(problem *pb.Problem) bool { return strings.HasSuffix(problem.Action, command) }
 	hasOtherCommand := func(problem *pb.Problem) bool {
 		return strings.Contains(problem.Message+problem.Action, "qcommit recover") && !hasCommand(problem)
@@ -359,7 +357,9 @@ func TestRandomRestartsBesideDeadNode(t *testing.T) {
 		s.waitForInitialSplits()
 		for range 3 {
 			s.assignRoles()
-			s.random.Shuffle(len(s.machines), func(i, j int) { s.machines[i], s.machines[j] = s.machines[j], s.machines[i] })
+			s.random.Shuffle(len(s.machines), func(i, j int) {
+				s.machines[i], s.machines[j] = s.machines[j], s.machines[i]
+			})
 			s.sleep(time.Second)
 			s.startWorkload()
 			release := s.machines[0].holdDown(s.random.drawChance(0.5))
@@ -372,5 +372,29 @@ func TestRandomRestartsBesideDeadNode(t *testing.T) {
 			_ = s.workload.Wait() // The tasks return no errors.
 			release()
 		}
+	})
+}
+
+// C runs throughout, but misses the flush that follows the snapshots of A and B.
+func TestExcludedVoterDoesNotVerifyOldDisks(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		s.waitForInitialSplits()
+		reconnect := s.isolateMachine(s.c)
+		s.sleep(exclusionDelay)
+		saved := s.takeUnrecordedSnapshots(s.a, s.b)
+		s.publishChanges()
+		s.store.outageCount++
+		s.isRecovering = true
+		for _, m := range []*machine{s.a, s.b} {
+			m.mayRetire = true
+			m.replaceDisk(saved[m])
+		}
+		reconnect()
+		s.requireNoService(30 * time.Second)
+		s.store.outageCount--
+		s.store.intercept = nil
+		s.sleep(10 * time.Second)
+		s.recoverFromBucket()
+		s.removeAbandonedLogs()
 	})
 }

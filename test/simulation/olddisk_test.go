@@ -156,7 +156,6 @@ func TestStaleDirectoryFormsNoQuorumWithoutStore(t *testing.T) {
 		s.requireNoService(20 * time.Second)
 		s.store.outageCount--
 		releaseA()
-		s.startOperator()
 		s.readAllSessions()
 	})
 }

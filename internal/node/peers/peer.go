@@ -50,6 +50,8 @@ type Peer struct {
 	Health     Health
 
 	Outbox Outbox
+	// RetiredNodeIDs is that field of the last frame.
+	RetiredNodeIDs []uint64
 }
 
 // Outbox is the frame that the event loop is building for a peer.

@@ -45,7 +45,8 @@ func DecodePositionRecord(data []byte) (*rpb.Position, error) {
 		return nil, fmt.Errorf("decode position record: %w", err)
 	}
 	if record.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("position record has format version %d, expected %d", record.FormatVersion, formatVersion)
+		return nil, fmt.Errorf("position record has format version %d, expected %d",
+			record.FormatVersion, formatVersion)
 	}
 	return record.Position, nil
 }

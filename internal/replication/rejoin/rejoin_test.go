@@ -94,7 +94,7 @@ func TestRestartedLearnerFollowsButDoesNotVoteBesideSilentVoter(t *testing.T) {
 	}
 }
 
-// An idle group would never apply the deposed leader's last index, and its node would check the children of all later splits.
+// An idle group would never apply the deposed leader's last index, and would check the children of later splits.
 func TestTailOfDeposedLeaderDoesNotPredateBootOfCurrentLog(t *testing.T) {
 	deposed := Voter[uint64]{Report: Report[uint64]{LogEnd: LogEnd[uint64]{Term: 4, Index: 20}}, HasReported: true}
 	view := View[uint64]{Own: Report[uint64]{Term: 5, LogEnd: LogEnd[uint64]{Term: 5, Index: 11}}}
