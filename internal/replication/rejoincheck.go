@@ -37,7 +37,8 @@ type RejoinCheck struct {
 	evidence        []*reporterEvidence
 
 	// excludedAtStartID is the replica that the record on the disk excluded when this one was loaded, or 0.
-	excludedAtStartID uint64
+	excludedAtStartID    uint64
+	verificationLossTime time.Duration
 
 	closedAt  time.Duration
 	startWait startWait
@@ -119,11 +120,18 @@ func (c *RejoinCheck) buildView() rejoin.View[uint64] {
 // with the bucket, or once another voter reports a verified log.
 func (c *RejoinCheck) IsLogVerified() bool { return !c.isLogUnverified }
 
-// MarkLogVerified makes IsLogVerified true until the next start of the node.
+// GetVerificationLossTime returns 0, or the time before which comparisons with the bucket no longer count.
+func (c *RejoinCheck) GetVerificationLossTime() time.Duration { return c.verificationLossTime }
+
+// MarkLogVerified makes IsLogVerified true.
 func (c *RejoinCheck) MarkLogVerified() { c.isLogUnverified = false }
 
 // inheritVerification ignores a voter that was excluded, and so has not seen whether the others continued.
+// For the same reason, that voter gives up its own verification.
 func (c *RejoinCheck) inheritVerification(report *rpb.ReplicaReport) {
+	if report.ExcludedAtStartId == c.replicaID && !report.IsLogVerified && c.IsLogVerified() && !c.isLeading {
+		c.isLogUnverified, c.verificationLossTime = true, c.host.Now()
+	}
 	if isVoter(c.knownMembership, report.ReplicaId) && report.ReplicaId != c.excludedAtStartID &&
 		(report.IsLogVerified || report.IsReady) {
 		c.MarkLogVerified()

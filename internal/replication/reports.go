@@ -83,6 +83,7 @@ func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
+		report.ExcludedAtStartId = g.rejoinCheck.excludedAtStartID
 		report.PendingVoters = g.promotions.listMembers()
 		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()

@@ -1113,6 +1113,8 @@ type ReplicaReport struct {
 	IsLogVerified bool `protobuf:"varint,16,opt,name=is_log_verified,json=isLogVerified,proto3" json:"is_log_verified,omitempty"`
 	// The members that are voters in a membership of the log that follows membership, but not in that one.
 	PendingVoters []*Member `protobuf:"bytes,17,rep,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
+	// The replica that this one excluded at its start, or 0.
+	ExcludedAtStartId uint64 `protobuf:"fixed64,18,opt,name=excluded_at_start_id,json=excludedAtStartId,proto3" json:"excluded_at_start_id,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
@@ -1242,6 +1244,13 @@ func (x *ReplicaReport) GetPendingVoters() []*Member {
 		return x.PendingVoters
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetExcludedAtStartId() uint64 {
+	if x != nil {
+		return x.ExcludedAtStartId
+	}
+	return 0
 }
 
 func (x *ReplicaReport) GetIsLoading() bool {
@@ -1608,7 +1617,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12(\n" +
-	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xa6\x05\n" +
+	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xd7\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1627,7 +1636,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12?\n" +
 	"\texclusion\x18\x0f \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\x12&\n" +
 	"\x0fis_log_verified\x18\x10 \x01(\bR\risLogVerified\x12?\n" +
-	"\x0epending_voters\x18\x11 \x03(\v2\x18.qcommit.internal.MemberR\rpendingVoters\x12\x1d\n" +
+	"\x0epending_voters\x18\x11 \x03(\v2\x18.qcommit.internal.MemberR\rpendingVoters\x12/\n" +
+	"\x14excluded_at_start_id\x18\x12 \x01(\x06R\x11excludedAtStartId\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x1b\n" +

@@ -359,6 +359,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.HasCheckedBucket = m.HasCheckedBucket
 	r.Exclusion = m.Exclusion.CloneVT()
 	r.IsLogVerified = m.IsLogVerified
+	r.ExcludedAtStartId = m.ExcludedAtStartId
 	r.IsLoading = m.IsLoading
 	r.IsApplyBlocked = m.IsApplyBlocked
 	r.MaySplit = m.MaySplit
@@ -1375,6 +1376,14 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ExcludedAtStartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExcludedAtStartId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.PendingVoters) > 0 {
 		for iNdEx := len(m.PendingVoters) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PendingVoters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2127,6 +2136,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExcludedAtStartId != 0 {
+		n += 10
 	}
 	if m.IsLoading {
 		n += 3
@@ -4479,6 +4491,16 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedAtStartId", wireType)
+			}
+			m.ExcludedAtStartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExcludedAtStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
@@ -7368,6 +7390,16 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedAtStartId", wireType)
+			}
+			m.ExcludedAtStartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExcludedAtStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)

@@ -33,6 +33,8 @@ type lineageState struct {
 	lastNumber, requestedNumber, passedNumber uint64
 	isChecking, hasAnswer                     bool
 	firstCheckAt, lastCheckAt, retryAt        time.Duration
+	// answeredCheckAt is the start of the last answered check.
+	answeredCheckAt time.Duration
 	// unmatched holds the bucket's manifests while the log does not contain one of them.
 	unmatched []bucket.StoredManifest
 	// storedIDs names the manifests that the last answered check has found.
@@ -72,9 +74,13 @@ func (s *lineageState) requestCheck() uint64 {
 	return s.requestedNumber
 }
 
+func (r *Replica) hasCurrentAnswer() bool {
+	return r.lineage.hasAnswer && r.lineage.answeredCheckAt >= r.state.Group.RejoinCheck().GetVerificationLossTime()
+}
+
 // hasComparedWithBucket reports whether the store has answered both for the partition and for the node's disk.
 func (r *Replica) hasComparedWithBucket() bool {
-	return r.lineage.hasAnswer && r.state.Node.Verifier.GetState(r.state.Host.Now()).IsVerified
+	return r.hasCurrentAnswer() && r.state.Node.Verifier.GetState(r.state.Host.Now()).IsVerified
 }
 
 func (r *Replica) hasFirstCheckTimedOut() bool {
@@ -152,7 +158,7 @@ func (r *Replica) advanceLineage() {
 	r.observePublication()
 	r.dropMatchedManifests()
 	isRequested := s.passedNumber < s.requestedNumber
-	isDue := !s.hasAnswer || r.flusher != nil && (isRequested || now-s.lastCheckAt >= timeouts.BucketCheckInterval)
+	isDue := !r.hasCurrentAnswer() || r.flusher != nil && (isRequested || now-s.lastCheckAt >= timeouts.BucketCheckInterval)
 	if isDue && !s.isChecking && now >= s.retryAt {
 		r.startCheck()
 	}
@@ -202,7 +208,7 @@ func (r *Replica) finishCheck(result checkResult) {
 		s.retryAt = now + timeouts.StoreRetryDelay
 	} else {
 		s.hasAnswer, s.unmatched, s.passedNumber = true, result.stored, s.lastNumber
-		s.storedIDs = nil
+		s.storedIDs, s.answeredCheckAt = nil, s.lastCheckAt
 		for _, stored := range result.stored {
 			s.storedIDs = append(s.storedIDs, stored.ID)
 		}
