@@ -74,8 +74,8 @@ func (s *Stream) ReceiveBatch(inputLag time.Duration, receive func(context.Conte
 	s.inputLag = inputLag
 	err = s.processBatch(buffer, false)
 	if s.waitingCount.Load() > 0 {
-		// Receivers whose input never ends would leave the dispatcher and the event loop little time. This has no effect
-		// on a simulation.
+		// Receivers whose input never ends would leave the dispatcher and the event loop little time. This has no
+		// effect on a simulation.
 		runtime.Gosched()
 	}
 	return err

@@ -64,7 +64,9 @@ func (u *unsentResponses) adjustReservationLocked() {
 			u.cancelWait()
 		}
 	case missingSize > maxUnreservedResponseSize:
-		request := admission.Request{Key: u.caller.GetConnectionKey(), Cost: missingSize, Size: capacity.WaitingRequestSize}
+		request := admission.Request{
+			Key: u.caller.GetConnectionKey(), Cost: missingSize, Size: capacity.WaitingRequestSize,
+		}
 		if memory, isAcquired := u.caller.hop.UnsentResponses.TryAcquire(request.Key, request.Cost); isAcquired {
 			u.addGrantLocked(memory, missingSize)
 			return

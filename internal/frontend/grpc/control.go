@@ -98,7 +98,9 @@ func (s *Server) newControlHandler(method string, description grpc.StreamDesc) g
 		if err != nil {
 			return err
 		}
-		call := &controlCall{serverCall: transport, server: s, access: access, hasClientStream: description.ClientStreams}
+		call := &controlCall{
+			serverCall: transport, server: s, access: access, hasClientStream: description.ClientStreams,
+		}
 		call.maxRequestSize = maxControlMessageSize
 		if access == accessAdmin {
 			call.maxRequestSize = maxAdminMessageSize

@@ -41,7 +41,8 @@ func (s *Server) authorizeHTTP(request *http.Request, access httpAccess) (*secur
 		err = principal.AuthorizeCluster(security.RoleMetrics)
 	case access == accessStatus:
 		err = principal.AuthorizeCluster(security.RoleReadOnly)
-	case access == accessDebug && s.pipeline.Options.Security == nil && request.Context().Value(loopbackListenerKey{}) != true:
+	case access == accessDebug && s.pipeline.Options.Security == nil &&
+		request.Context().Value(loopbackListenerKey{}) != true:
 		err = newPermissionError("%.200q requires an admin token or a loopback listen address; "+
 			"the node runs with --insecure", request.URL.Path)
 	case access == accessDebug:

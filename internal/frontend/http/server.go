@@ -1,7 +1,7 @@
 // Package http serves a node's HTTP listener: the JSON API, event streams, probes, metrics and the status page.
 //
-// It owns routing, authentication, the refusal of cross-site requests, and the JSON encoding. Each operation on sessions
-// is a frontend.Call.
+// It owns routing, authentication, the refusal of cross-site requests, and the JSON encoding. Each operation on
+// sessions is a frontend.Call.
 package http
 
 import (

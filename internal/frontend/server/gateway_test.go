@@ -31,7 +31,8 @@ func newTestRoutes(nodeCount int) *pb.Routes {
 // startGateway returns a node whose own backend refuses everything.
 func startGateway(t *testing.T, leader *fixture) *fixture {
 	f := startFixture(t, fixtureOptions{
-		ClientRouting: routing.ModeGateway, GetRoutes: leader.getRoutes, Security: leader.server.Pipeline.Options.Security,
+		ClientRouting: routing.ModeGateway, GetRoutes: leader.getRoutes,
+		Security: leader.server.Pipeline.Options.Security,
 	})
 	f.backend.update(func() { f.backend.refusal = pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS, "not forwarded") })
 	return f

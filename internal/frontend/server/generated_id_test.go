@@ -25,7 +25,8 @@ func (b skewedBackend) Submit(submissions ...backend.Submission) {
 			b.SubmitWrites(writes, sink)
 			return
 		}
-		deliverResponses(sink, &pb.ResponseBatch{Responses: []*pb.Response{{Id: writes[0].RequestID, Error: b.timeError}}})
+		response := &pb.Response{Id: writes[0].RequestID, Error: b.timeError}
+		deliverResponses(sink, &pb.ResponseBatch{Responses: []*pb.Response{response}})
 	}, b.Read)
 }
 

@@ -184,7 +184,9 @@ func TestBlockedStreamsReserveTheirWindows(t *testing.T) {
 		return stream
 	}
 	first := openBlockedStream()
-	waitUntil(t, "the window is reserved", func() bool { return unreadInput.GetHeldCost() == capacity.UnreadInputCapacity })
+	waitUntil(t, "the window is reserved", func() bool {
+		return unreadInput.GetHeldCost() == capacity.UnreadInputCapacity
+	})
 	second := openBlockedStream()
 	// These exceed the window, so they are sent only once the node discards the input.
 	for id := range uint64(3) {

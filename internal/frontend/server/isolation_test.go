@@ -42,7 +42,8 @@ func TestStalledTransfersYieldTheirMemory(t *testing.T) {
 			return f.limiter.Entry.Responses
 		},
 		"HTTP upload": func(t *testing.T, f *fixture) capacity.MemoryPools {
-			dialRaw(t, f.httpURL, fmt.Sprintf(rawRequestFormat, "commit", 16<<20, make([]byte, 2*capacity.SmallSizeLimit)))
+			head := make([]byte, 2*capacity.SmallSizeLimit)
+			dialRaw(t, f.httpURL, fmt.Sprintf(rawRequestFormat, "commit", 16<<20, head))
 			return f.limiter.Entry.Requests
 		},
 		"framed download": func(t *testing.T, f *fixture) capacity.MemoryPools {

@@ -67,7 +67,8 @@ func TestRelayServesOnlyNodesAndReachesOnlyReplicas(t *testing.T) {
 			t.Errorf("token %q: error %v, expected PERMISSION_DENIED", token, err)
 		}
 	}
-	nodeTLS, foreignAddress := f.server.Pipeline.Options.Security.NewPeerClientTLS(), startFixture(t, fixtureOptions{}).grpcAddress
+	nodeTLS := f.server.Pipeline.Options.Security.NewPeerClientTLS()
+	foreignAddress := startFixture(t, fixtureOptions{}).grpcAddress
 	_, err := framing.DialRelay(t.Context(), f.grpcAddress, foreignAddress, nodeTLS, &pb.Hello{})
 	if backend.ConvertError(err).GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
 		t.Errorf("an address without a replica: error %v, expected NOT_FOUND", err)

@@ -64,7 +64,8 @@ func checkReadsBesidePausedClients(t *testing.T, pageSize int) {
 	waitUntil(t, "the results exceed the memory", func() bool {
 		return pages.readCount.Load() >= clientCount*pollCount/2
 	})
-	for startTime := time.Now(); time.Since(startTime) < timeouts.MaxContendedClientStall; time.Sleep(100 * time.Millisecond) {
+	endTime := time.Now().Add(timeouts.MaxContendedClientStall)
+	for ; time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
 		f.requireSuccess(t, &pb.Request{Read: &pb.ReadRequest{SessionId: "t/a"}})
 	}
 }

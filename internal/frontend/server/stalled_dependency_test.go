@@ -71,7 +71,9 @@ func TestReadsFromAHangingStoreLeaveMemoryForOthers(t *testing.T) {
 
 func TestExpiryEndsEventStreamDuringAHangingRead(t *testing.T) {
 	store := &hangingStoreBackend{memoryBackend: newMemoryBackend()}
-	f := startSecuredFixtureWith(t, fixtureOptions{Backend: store, StallTimeout: 4 * time.Second, RequestTimeout: time.Minute})
+	f := startSecuredFixtureWith(t, fixtureOptions{
+		Backend: store, StallTimeout: 4 * time.Second, RequestTimeout: time.Minute,
+	})
 	f.httpClient.Timeout = 20 * time.Second
 	stream := f.openEventStream(f.getWatchPath("t/cold", 0))
 	waitUntil(t, "the read hangs", func() bool { return store.hangingCount.Load() > 0 })
