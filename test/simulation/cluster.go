@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/devtools/history"
+	"github.com/qcommit/qcommit/internal/frontend/routing"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -54,7 +55,10 @@ type settings struct {
 	// oldBinaryProbability applies to each initial machine, and upgradeProbability to each start of such a machine.
 	oldBinaryProbability, upgradeProbability float64
 	// usesMetadata adds metadata, commit times and lists by recency to the workload.
-	usesMetadata bool
+	usesMetadata  bool
+	clientRouting routing.Mode
+	// capacityDivisor, unless 0, divides the execution capacity of each pipeline.
+	capacityDivisor int
 }
 
 func drawSettings(random generator) settings {
@@ -98,6 +102,8 @@ type simulatedCluster struct {
 	network  *network
 	store    *objectStore
 	machines []*machine
+	// listeners holds the newest listener at each address.
+	listeners map[string]*listener
 	// spareCount is the number of machines that were started for restores.
 	spareCount int
 	// isDiskLossActive is true from the choice of a disk to lose until the cluster has replaced it.
@@ -108,7 +114,7 @@ type simulatedCluster struct {
 	segments map[format.SegmentKey][]encryptedMarker
 	// isRecovering permits a node with an intact disk to quarantine its log, but not to find it old.
 	isRecovering bool
-	// delayedWriteCount is the number of batches of writes that have yet to reach their node.
+	// delayedWriteCount is positive while writes of clients have yet to reach their node.
 	delayedWriteCount int
 
 	createdClientCount      int
@@ -131,6 +137,7 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 		sim.settings.Layout = selectLayout(seed)
 		selectSpilling(&sim.settings, seed)
 		selectMetadata(&sim.settings, seed)
+		selectRouting(&sim.settings, seed)
 		sim.startCluster()
 		sim.startOperator()
 		sim.startWorkload()
@@ -160,8 +167,8 @@ func runScriptWithin(
 	scheduler, random := simsched.New(seed), generator{rand.New(rand.NewPCG(seed, 1<<63))}
 	sim := &simulatedCluster{
 		scheduler: scheduler, random: random, settings: drawSettings(random), logOutput: logOutput,
-		eventCounts: map[string]int{},
-		segments:    map[format.SegmentKey][]encryptedMarker{},
+		eventCounts: map[string]int{}, listeners: map[string]*listener{},
+		segments: map[format.SegmentKey][]encryptedMarker{},
 		network: &network{
 			scheduler: scheduler, random: random, endpoints: map[string]*endpoint{}, blockCounts: map[link]int{},
 			latency:    random.drawDuration(100*time.Microsecond, 5*time.Millisecond),

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
 )
 
@@ -37,19 +37,20 @@ func newCPUMeter(process *simsched.Process) func() float64 {
 	}
 }
 
-// commitDurations sums the commits that a node has answered since its last report.
-type commitDurations struct {
-	total time.Duration
-	count int
+// requestCost is the CPU time of an admitted write on the node that receives it, without its packets.
+const requestCost = 45 * time.Microsecond
+
+// chargingBackend charges requestCost for each write.
+type chargingBackend struct {
+	backend.Backend
+	process *simsched.Process
+	cpu     *cpuModel
 }
 
-func (c *commitDurations) addCommit(duration time.Duration) {
-	c.total += duration
-	c.count++
-}
-
-func (c *commitDurations) describeProcess() *controllerpb.ProcessReport {
-	report := &controllerpb.ProcessReport{MeanCommitSeconds: c.total.Seconds() / float64(max(1, c.count))}
-	*c = commitDurations{}
-	return report
+// Submit implements backend.Backend.
+func (b chargingBackend) Submit(submissions ...backend.Submission) {
+	for _, submission := range submissions {
+		b.cpu.chargeWork(b.process, requestCost*time.Duration(len(submission.Writes)))
+	}
+	b.Backend.Submit(submissions...)
 }

@@ -192,7 +192,9 @@ func (sim *simulatedCluster) degradeNetwork(*machine) {
 	sim.network.spikeProbability = drawElement(sim.random, 0, 0.005, 0.05)
 	sim.network.breakProbability = drawElement(sim.random, 0, 0.005, 0.05)
 	sim.responseLossProbability = drawElement(sim.random, 0, 0.1)
+	sim.network.staleNameProbability = drawElement(sim.random, 0, 0.3)
 	sim.sleep(sim.drawFaultDuration())
+	sim.network.staleNameProbability = 0
 	sim.network.spikeProbability, sim.network.breakProbability, sim.responseLossProbability = 0, 0, 0
 }
 

@@ -36,7 +36,6 @@ type machine struct {
 	// slowClockEndTime is 0, or when a slow clock last jumped.
 	slowClockEndTime time.Duration
 	cpu              cpuModel
-	commitDurations  commitDurations
 	// readLatency is the mean duration of a disk read.
 	readLatency time.Duration
 	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.
@@ -118,7 +117,7 @@ func (m *machine) startProcess() {
 		Store: &storeClient{sim.store, m.process, m.address}, Logger: sim.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: sim.settings.Settings,
 		RefusesConnection: m.isConnectionRefused, GenerateKey: sim.generateKey, MeasureCPU: newCPUMeter(m.process),
-		DescribeProcess: m.commitDurations.describeProcess,
+		DescribeProcess: m.describeProcess,
 	}
 	config.BootClock = bootclock.Clock{ID: 1 + uint64(m.bootTime), Offset: sim.scheduler.Elapsed() - m.bootTime}
 	if m.copiedStore != nil {
@@ -147,6 +146,7 @@ func (m *machine) runNode(config node.Config) error {
 		return err
 	}
 	m.node, m.isDiskNew, m.lastNodeID = started, false, started.Host().NodeID()
+	m.startListener()
 	return started.Wait()
 }
 
@@ -185,6 +185,9 @@ func (m *machine) stopProcess(isPowerLoss bool) {
 		m.disk.KillProcess()
 	}
 	if process := m.process; process != nil {
+		if m.node != nil {
+			m.sim.listeners[m.address].closeSockets(isPowerLoss)
+		}
 		m.process, m.node = nil, nil
 		m.endpoint.close(isPowerLoss)
 		process.Kill()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"iter"
 	"path"
@@ -11,16 +12,18 @@ import (
 )
 
 // Every message starts with markerPrefix and a unique 8-byte marker, so that the checks can find it
-// in disk writes and in objects without knowing a format.
-var markerPrefix = []byte{0xf3, 0x9c, 0x51, 0xe8, 0x07, 0xb6}
+// in disk writes and in objects without knowing a format. Both are valid in a JSON string, so metadata has them too.
+var markerPrefix = []byte{0xf3, 0x9c, 0x91, 0xa8, 0xd7, 0xb6}
 
+// marker has 24 bits.
 type marker uint32
 
 // encode adds a checksum, so that a cut marker and the bytes after it do not form another marker.
-func (m marker) encode() uint64 { return uint64(m)<<32 | uint64(uint32(m)*0x9e3779b1) }
+func (m marker) encode() uint64 { return uint64(m)<<24 | uint64(uint32(m)*0x9e3779b1>>8) }
 
 func appendMarker(message []byte, value marker) []byte {
-	return binary.BigEndian.AppendUint64(append(message, markerPrefix...), value.encode())
+	encoded := binary.BigEndian.AppendUint64(nil, value.encode())
+	return base64.RawURLEncoding.AppendEncode(append(message, markerPrefix...), encoded[2:])
 }
 
 func findMarkers(data []byte) iter.Seq[marker] {
@@ -30,8 +33,10 @@ func findMarkers(data []byte) iter.Seq[marker] {
 			if len(data) < 8 {
 				return
 			}
-			value := marker(binary.BigEndian.Uint32(data))
-			if value.encode() == binary.BigEndian.Uint64(data) && !yield(value) {
+			var decoded [8]byte
+			size, _ := base64.RawURLEncoding.Decode(decoded[2:], data[:8]) // After an error, size is below 6.
+			encoded := binary.BigEndian.Uint64(decoded[:])
+			if value := marker(encoded >> 24); size == 6 && value.encode() == encoded && !yield(value) {
 				return
 			}
 		}

@@ -1,8 +1,9 @@
 package simulation
 
 import (
-	"bytes"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/devtools/history"
@@ -14,10 +15,11 @@ func selectMetadata(s *settings, seed uint64) {
 	s.usesMetadata = random.drawChance(0.5)
 }
 
-// drawMetadata returns a value with a marker. Only the server requires JSON, and the simulation bypasses that.
+// drawMetadata returns a JSON string with a marker.
 func (sim *simulatedCluster) drawMetadata() []byte {
 	sim.lastMarker++
-	return appendMarker(bytes.Repeat([]byte("m"), drawElement(sim.random, 0, 50, 1000)), sim.lastMarker)
+	padding := strings.Repeat("m", drawElement(sim.random, 0, 50, 1000))
+	return fmt.Appendf(nil, `"%s%s"`, padding, appendMarker(nil, sim.lastMarker))
 }
 
 // addMetadata adds the metadata of commit if it cannot outlive the acknowledged write removal.

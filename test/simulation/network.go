@@ -31,6 +31,8 @@ type network struct {
 	latency time.Duration
 	// spikeProbability and breakProbability apply to each message.
 	spikeProbability, breakProbability float64
+	// staleNameProbability is that of a router's new connection leading to a random machine.
+	staleNameProbability float64
 	// sendDelays is added to the latency of the messages from each address.
 	sendDelays map[string]time.Duration
 	// blockCounts holds the number of partitions that block each link.

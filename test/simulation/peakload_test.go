@@ -9,9 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -78,13 +76,9 @@ func (f *fleet) describeSeconds() string {
 // checkSessions requires that each session has every acknowledged commit once, and no refused one.
 func (f *fleet) checkSessions() {
 	readers := sched.NewGroup(f.main, 16)
-	c := f.newClient()
 	for _, session := range f.sessions {
 		readers.Go(func() error {
-			response, err := callBackend(c, uint64(keyspace.HashSessionID(session.id)), 20, fleetTimeout,
-				func(ctx context.Context, b backend.Backend) (*pb.StatResponse, error) {
-					return b.Stat(ctx, &pb.StatRequest{SessionId: session.id})
-				}, nil)
+			response, err := f.routers[0].Stat(context.Background(), &pb.StatRequest{SessionId: session.id})
 			count := response.GetNextIndex()
 			if count < session.acknowledgedCount || count > session.acknowledgedCount+session.unknownCount {
 				f.fail("session %+v has %d messages (error: %v)", session, count, err)
@@ -102,6 +96,7 @@ func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, star
 	_, err := runScript(*firstSeed, getLogOutput(), func(sim *simulatedCluster) {
 		sim.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
 		sim.settings.SegmentSize, sim.settings.DiskCacheSize = 1<<20, 16<<20
+		sim.settings.capacityDivisor = fleetCapacityDivisor
 		sim.network.latency, sim.store.latency = 500*time.Microsecond, 30*time.Millisecond
 		sim.startCluster()
 		for _, m := range sim.machines {
@@ -224,18 +219,19 @@ func TestKillBesideSaturatedNodeAtPeakLoadRecovers(t *testing.T) {
 // One follower lacks the leader's last entries, so only the other can win the elections. That one has less capacity.
 func TestLaggingFollowerAtPeakLoadInheritsItsShare(t *testing.T) {
 	runAtPeakLoad(t, func(f *fleet) {
-		route := drawElement(f.random, f.fetchRoutes()...)
-		followers := slices.DeleteFunc(route.replicas, func(m *machine) bool { return m == route.leader })
-		lagging, current := followers[0], followers[1]
+		route := drawElement(f.random, f.machines[0].node.Agent().GetRoutes().Routes...)
+		leader := f.findMachine(route.LeaderAddress)
+		followers := slices.DeleteFunc(slices.Clone(route.Addresses), func(a string) bool { return a == leader.address })
+		lagging, current := f.findMachine(followers[0]), f.findMachine(followers[1])
 		f.network.filterFrame = func(path link, frame *rpb.Frame) bool {
 			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
-				return path.from == route.leader.address && path.to == lagging.address && len(message.Entries) > 0
+				return path.from == leader.address && path.to == lagging.address && len(message.Entries) > 0
 			})
 			return true
 		}
 		f.sleep(50 * time.Millisecond)
 		current.cpu.costFactor = 1.2 * fleetScale
-		route.leader.process.Pause()
+		leader.process.Pause()
 		f.network.filterFrame = nil
 		const failoverDuration = 900 * time.Millisecond
 		f.sleep(failoverDuration)
@@ -243,7 +239,7 @@ func TestLaggingFollowerAtPeakLoadInheritsItsShare(t *testing.T) {
 			f.fail("one node leads %d partitions %v after the fault; expected at most 6", count, failoverDuration)
 		}
 		f.sleep(faultDuration - failoverDuration)
-		route.leader.process.Resume()
+		leader.process.Resume()
 		current.cpu.costFactor = fleetScale
 	}, requireNoFailure)
 }

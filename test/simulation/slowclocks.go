@@ -30,6 +30,10 @@ func (sim *simulatedCluster) getRecordedError(refused *attempt, received *pb.Err
 	if !strings.HasPrefix(received.Message, "commit_id is dated") || refused.commitIDTime > sim.main.Now().UnixMicro() {
 		return received
 	}
+	if refused.isForwarded && !refused.request.hasCommitID() {
+		// The node has dated the ID with its own clock, which may be fast.
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", received.Message)
+	}
 	if refused.commitIDTime == 0 {
 		sim.fail("%s refused a commit ID without a time for its date: %w", refused.target.address, received)
 	}
@@ -42,6 +46,12 @@ func (sim *simulatedCluster) getRecordedError(refused *attempt, received *pb.Err
 
 // hasTwoSlowClocks reports whether the clocks of the refusing node and of another voter of the partition were slow.
 func (sim *simulatedCluster) hasTwoSlowClocks(refused *attempt) bool {
+	if refused.isForwarded {
+		// The response does not name the leader.
+		startTime := time.Duration(refused.operation.CallTime) - clockReportLifetime
+		hadNoSlowClock := func(m *machine) bool { return !m.hadSlowClockSince(startTime) }
+		return len(slices.DeleteFunc(slices.Clone(sim.machines), hadNoSlowClock)) >= 2
+	}
 	leader := refused.target
 	var members []*rpb.Member
 	for _, group := range leader.node.Host().Groups() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/keyspace"
@@ -12,7 +13,9 @@ import (
 )
 
 const (
+	// workloadAttemptLimit is for a script that needs a result. The random workload makes up to randomCallLimit calls.
 	workloadAttemptLimit = 12
+	randomCallLimit      = 2
 	maxDuplicateDelay    = 10 * time.Second
 )
 
@@ -30,24 +33,35 @@ func (sim *simulatedCluster) chooseSession() *session {
 
 // runWorkload issues random operations until the workload is stopped.
 func (c *client) runWorkload() {
+	c.retriesFullBuffer = c.id%2 == 0
+	// The checks of a call's result tell its attempts by their client, so late duplicates come from another.
+	duplicator := c.newClient()
 	for c.isWorkloadRunning {
-		c.runRandomOperation()
+		caller := c
+		if c.random.drawChance(0.15) {
+			caller = &client{simulatedCluster: c.simulatedCluster, id: c.id, timeout: c.timeout}
+			caller.entryMachine = drawElement(c.random, c.machines...)
+		}
+		caller.runRandomOperation(duplicator)
+		if c.random.drawChance(0.15) {
+			c.startWorkloadTask(c.runRandomProbe)
+		}
 		c.sleep(c.random.drawDuration(c.settings.thinkTime/30, c.settings.thinkTime))
 	}
 }
 
 // runRandomOperation ignores errors: the history holds them.
-func (c *client) runRandomOperation() {
+func (c *client) runRandomOperation(duplicator *client) {
 	chosen := c.chooseSession()
 	switch percentile := c.random.IntN(100); {
 	case percentile < 50:
-		c.runWrite(chosen)
-	case percentile < 55:
-		c.runPipelinedWrites(chosen)
+		c.runWrite(chosen, duplicator)
+	case percentile < 55 && c.entryMachine == nil:
+		c.runOrderedWrites(chosen.id, 2+c.random.IntN(3), drawElement(c.random, 0, c.network.latency))
 	case percentile < 83:
-		_, _ = c.readSession(c.drawReadRequest(chosen), workloadAttemptLimit)
+		_, _ = c.readSession(c.drawReadRequest(chosen), randomCallLimit)
 	case percentile < 94:
-		if response, err := c.statSession(chosen.id, workloadAttemptLimit); err == nil {
+		if response, err := c.statSession(chosen.id, randomCallLimit); err == nil {
 			chosen.version = response.Version
 			chosen.firstIndex = response.FirstIndex
 			chosen.nextIndex = response.NextIndex
@@ -55,10 +69,10 @@ func (c *client) runRandomOperation() {
 	case percentile < 96 && c.settings.usesMetadata:
 		request := &pb.ListRequest{Order: pb.ListOrder_LIST_ORDER_RECENT, Limit: 1 + c.random.Uint32N(40)}
 		request.Prefix = drawElement(c.random, "", chosen.id[:2])
-		_ = c.listPage(request, workloadAttemptLimit)
+		_ = c.listPage(request, randomCallLimit)
 	case percentile < 98:
 		_ = c.listSessions(drawElement(c.random, "", "", chosen.id[:2]), drawElement(c.random, "", "", chosen.id),
-			1+c.random.IntN(40), workloadAttemptLimit)
+			1+c.random.IntN(40), randomCallLimit)
 	case c.settings.clientsFlush:
 		c.startWorkloadTask(func() {
 			if c.flushSessions(drawElement(c.random, "", chosen.id), 3) == nil {
@@ -68,17 +82,17 @@ func (c *client) runRandomOperation() {
 	}
 }
 
-func (c *client) runWrite(chosen *session) {
+func (c *client) runWrite(chosen *session, duplicator *client) {
 	request := c.drawWriteRequest(chosen)
 	if request.hasCommitID() && c.random.drawChance(0.1) {
 		c.startWorkloadTask(func() {
 			c.sleep(c.random.drawDuration(10*time.Microsecond, maxDuplicateDelay))
 			if c.isWorkloadRunning {
-				_, _ = c.writeSession(request, 3)
+				_, _ = duplicator.writeSession(request, 1)
 			}
 		})
 	}
-	response, err := c.writeSession(request, workloadAttemptLimit)
+	response, err := c.writeSession(request, randomCallLimit)
 	switch {
 	case err != nil:
 	case response.Delete != nil:
@@ -93,19 +107,41 @@ func (c *client) runWrite(chosen *session) {
 	}
 }
 
-// runPipelinedWrites submits writes that the leader evaluates against uncommitted state.
-func (c *client) runPipelinedWrites(chosen *session) {
-	var requests []writeRequest
-	for range 2 + c.random.IntN(3) {
-		requests = append(requests, c.drawWriteRequest(drawElement(c.random, chosen, c.chooseSession())))
+// drawLeader returns a node that regards itself as the session's leader, or any node if none does.
+func (sim *simulatedCluster) drawLeader(sessionID string) *machine {
+	candidates := slices.DeleteFunc(slices.Clone(sim.machines), func(m *machine) bool {
+		return m.node == nil || !m.node.Leaderships().IsLeading(uint64(keyspace.HashSessionID(sessionID)))
+	})
+	if len(candidates) == 0 {
+		candidates = sim.machines
 	}
-	attempts := c.submitWrites(c.chooseMachine(uint64(keyspace.HashSessionID(chosen.id))),
-		c.network.drawLatency(), requests...)
-	for _, submitted := range attempts {
-		_, err := submitted.result.Wait(context.Background(), c.timeout/4)
-		if err != nil && submitted.request.hasCommitID() {
-			_, _ = c.writeSession(submitted.request, workloadAttemptLimit)
+	return drawElement(sim.random, candidates...)
+}
+
+// runRandomProbe also reaches followers and deposed leaders. A router seldom sees their answers.
+func (c *client) runRandomProbe() {
+	chosen, probe := c.chooseSession(), *c
+	probe.pinnedMachine = c.drawLeader(chosen.id)
+	if c.random.drawChance(0.2) {
+		probe.pinnedMachine = drawElement(c.random, c.machines...)
+	}
+	switch c.random.IntN(4) {
+	case 0:
+		// The leader evaluates the later writes against uncommitted state.
+		var requests []writeRequest
+		for range 2 + c.random.IntN(3) {
+			requests = append(requests, c.drawWriteRequest(drawElement(c.random, chosen, c.chooseSession())))
 		}
+		for _, submitted := range probe.submitWrites(probe.pinnedMachine, c.network.drawLatency(), requests...) {
+			_, err := submitted.result.Wait(context.Background(), c.timeout/4)
+			if err != nil && submitted.request.hasCommitID() {
+				_, _ = c.writeSession(submitted.request, randomCallLimit)
+			}
+		}
+	case 1:
+		_, _ = probe.statSession(chosen.id, 1)
+	default:
+		_, _ = probe.readSession(c.drawReadRequest(chosen), 1)
 	}
 }
 
