@@ -35,7 +35,7 @@ func (c *client) startRoutedWrite(request writeRequest) *sched.Future[*pb.Respon
 // checkCallResult compares the router's result with its attempts, which are among candidates. A success must be a
 // node's response. Any error but outcome_unknown promises that no attempt takes effect, which the history then checks.
 func (c *client) checkCallResult(request writeRequest, candidates []*attempt, result *pb.Response) {
-	if !request.hasCommitID() || result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+	if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 		return
 	}
 	isConfirmed := false

@@ -212,7 +212,8 @@ func (c *client) writeSession(request writeRequest, callLimit int) (response *pb
 	}
 	err = c.repeatCall(callLimit, func() error {
 		probed := c.pinnedMachine
-		if probed == nil && request.extensionEdits != nil { // No request of the API has this field.
+		// The router would add a commit ID, and the API has no field for extensions.
+		if probed == nil && c.entryMachine == nil && (!request.hasCommitID() || request.extensionEdits != nil) {
 			probed = c.drawLeader(request.getSessionID())
 		}
 		switch ctx := context.Background(); {
