@@ -6,14 +6,12 @@
 package client
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -51,14 +49,11 @@ type Options struct {
 	DisableGateways bool
 	// GetRoutes, if set, supplies the partition map instead of Endpoints. It may return nil.
 	GetRoutes func() *pb.Routes
-	// DialFallback has no effect, because nodes refuse peers that serve only gRPC.
-	DialFallback func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Client is a connection to a cluster.
 type Client struct {
-	router  *router.Router
-	closing sync.Once
+	router *router.Router
 }
 
 var systemRuntime = sched.NewSystemRuntime()
@@ -98,6 +93,6 @@ func validateOptions(options Options) error {
 // Close fails the incomplete requests, waits for their callbacks and closes all connections.
 // It must not be called from a callback.
 func (c *Client) Close() error {
-	c.closing.Do(c.router.Close)
+	c.router.Close()
 	return nil
 }

@@ -26,6 +26,8 @@ type dispatcher struct {
 	endLifetime context.CancelFunc
 	tasks       *sched.Group
 	inbox       inbox
+	// closure is set when close has finished.
+	closure *sched.Future[struct{}]
 	// signals holds values of sched.Signal without a pending notification.
 	signals sync.Pool
 
@@ -54,6 +56,7 @@ func newDispatcher(options Options) *dispatcher {
 		capacity:    newCapacity(options.Runtime, options.MaxInFlightCount, options.MaxInFlightBytes),
 		tasks:       sched.NewGroup(options.Runtime, 0),
 		signals:     sync.Pool{New: func() any { return options.Runtime.NewSignal() }},
+		closure:     sched.NewFuture[struct{}](options.Runtime),
 		writeQueues: map[string]*queue{},
 		partitions:  partitionTable{{lastHash: math.MaxUint64}},
 	}
@@ -69,7 +72,10 @@ func newDispatcher(options Options) *dispatcher {
 }
 
 func (d *dispatcher) close() {
-	d.inbox.close()
+	if !d.inbox.close() {
+		_, _ = d.closure.Wait(context.Background(), sched.NoTimeout) // It has no error.
+		return
+	}
 	d.mutex.Lock()
 	d.isClosed = true
 	d.drainInboxLocked()
@@ -82,6 +88,7 @@ func (d *dispatcher) close() {
 	d.mutex.Unlock()
 	d.endLifetime()
 	_ = d.tasks.Wait() // No task returns an error.
+	d.closure.Set(struct{}{}, nil)
 }
 
 // startTask runs a task for which close waits.

@@ -71,10 +71,11 @@ func (i *inbox) releaseIfEmpty() bool {
 	return !i.hasDrainer
 }
 
-func (i *inbox) close() {
+func (i *inbox) close() (wasOpen bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.isClosed = true
+	wasOpen, i.isClosed = !i.isClosed, true
+	return wasOpen
 }
 
 func (d *dispatcher) drainInboxLocked() {

@@ -68,6 +68,5 @@ func (r *Router) IsIdle() bool {
 	return len(r.dispatcher.writeQueues) == 0 && r.dispatcher.pending.isEmpty()
 }
 
-// Close fails the incomplete calls, waits for their callbacks and closes all connections. Only one task calls it at a
-// time, and no callback does.
+// Close fails the incomplete calls, waits for their callbacks and closes all connections. No callback may call it.
 func (r *Router) Close() { r.dispatcher.close() }

@@ -120,3 +120,18 @@ func TestRareCallsWithShortTimeoutsLeaveSilentAddresses(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestConcurrentClosesReturn(t *testing.T) {
+	if err := simsched.New(1).Run(time.Minute, func(main *simsched.Process) {
+		r := New(Options{
+			Runtime: main, Transport: &silentTransport{runtime: main}, Endpoints: []string{"a:1"}, Timeout: time.Second,
+		})
+		_, _ = r.Stat(context.Background(), &pb.StatRequest{SessionId: "s"}) // Its fetch of the routes continues.
+		_ = sched.RunConcurrently(main, 0, 10, func(int) error {
+			r.Close()
+			return nil
+		})
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
