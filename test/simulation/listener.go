@@ -51,18 +51,16 @@ func selectRouting(drawn *settings, seed uint64) {
 
 // startListener follows the start of m.node.
 func (m *machine) startListener() {
-	agent := m.node.Agent()
+	options := m.node.CompletePipelineOptions(frontend.Options{
+		Transport: socketTransport{sim: m.sim, address: m.address}, ClientRouting: m.sim.settings.clientRouting,
+		CoreCount: 1, CapacityDivisor: m.sim.settings.capacityDivisor,
+	})
+	options.Backend = chargingBackend{options.Backend, m.process, &m.cpu}
+	// The request logs have tasks, so a replay with logs would differ from the run without them.
+	options.Logger = slog.New(slog.DiscardHandler)
 	l := &listener{
 		machine: m, process: m.process, hasReadable: m.process.NewSignal(), hasWritable: m.process.NewSignal(),
-		pipeline: frontend.New(frontend.Options{
-			Runtime: m.process, Backend: chargingBackend{m.node.Backend(), m.process, &m.cpu},
-			GetRoutes: agent.GetRoutes, Leaderships: m.node.Leaderships(), GetReadiness: m.node.GetReadiness,
-			Transport: socketTransport{sim: m.sim, address: m.address}, CheckPeer: agent.Upgrader().CheckPeer,
-			Address: m.address, ClientRouting: m.sim.settings.clientRouting,
-			// The request logs have tasks, so a replay with logs would differ from the run without them.
-			Logger:    slog.New(slog.DiscardHandler),
-			CoreCount: 1, CapacityDivisor: m.sim.settings.capacityDivisor,
-		}),
+		pipeline: frontend.New(options),
 	}
 	l.latencyMeter = l.pipeline.Reporter.NewCommitLatencyMeter()
 	if previous := m.sim.listeners[m.address]; previous != nil {
