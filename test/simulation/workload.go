@@ -16,7 +16,10 @@ const (
 	// workloadAttemptLimit is for a script that needs a result. The random workload makes up to randomCallLimit calls.
 	workloadAttemptLimit = 12
 	randomCallLimit      = 2
-	maxDuplicateDelay    = 10 * time.Second
+	// Beyond longHistoryLength operations, which is 5 times the mean, the workload of a restore slows down. It can
+	// outpace the flushes to a slow store, and the restore and the backlog that it checks would prolong each other.
+	longHistoryLength = 6000
+	maxDuplicateDelay = 10 * time.Second
 )
 
 // session holds the last head that any client saw, from which clients derive conditions.
@@ -47,6 +50,9 @@ func (c *client) runWorkload() {
 			c.startWorkloadTask(c.runRandomProbe)
 		}
 		c.sleep(c.random.drawDuration(c.settings.thinkTime/30, c.settings.thinkTime))
+		if c.spareCount > 0 && len(c.operations) > longHistoryLength {
+			c.sleep(3 * time.Second)
+		}
 	}
 }
 
