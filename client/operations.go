@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/router"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -97,3 +98,9 @@ func (c *Client) Connect(ctx context.Context) error {
 // NewCommitID returns a unique commit ID that holds its creation time, so that a node refuses it
 // once it is older than the deduplication window. A request without a CommitId gets one.
 func NewCommitID() string { return router.NewCommitID(systemRuntime) }
+
+// FetchVersionBounds returns the next version of every partition, with which the delete of prefix would start.
+// Applications use DeletePrefix.
+func (c *Client) FetchVersionBounds(ctx context.Context, prefix string) (backend.VersionBounds, error) {
+	return c.router.FetchVersionBounds(ctx, prefix)
+}
