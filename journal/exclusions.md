@@ -44,6 +44,7 @@ The model checks safety. These decisions concern availability, and each has a sc
 | Two or three processes crash within 1 to 2 s, and one stays down or returns with an empty disk | No operator, unless a machine rebooted | `recover NODE_ID` |
 | A crash beside a dead node directly after a split, during the joint configuration of its replacement, or before the node has caught up from its own restart | The same | The same command |
 | A voter is excluded, both others crash, and only one of them returns with it | The same | The same command |
+| A restart beside a dead node while a voter has a full disk, and so cannot store an exclusion | The same | The same command |
 | Any restart beside a dead node before `upgrade finalize`, including the restart that upgrades | The same | The same command |
 | An excluded voter returns in a store outage, and one of the other two is down | It serves | It waits for the store or that node |
 | All voters restart in a store outage | They serve after 3 s, possibly from old disks | They wait for the store or `recover --without-store` |

@@ -84,7 +84,7 @@ func checkVotingGroup(group *replication.Group) error {
 // ListVotingGroups returns the local replicas that are voters. It runs on the event loop.
 func (v *LocalVoters) ListVotingGroups() []*replication.Group {
 	return slices.DeleteFunc(slices.Clone(v.host.Groups()), func(group *replication.Group) bool {
-		return !slices.Contains(listVoters(group.Membership()), v.nodeID)
+		return !slices.Contains(listVoters(group.Membership()), v.nodeID) || group.GetStatus().HasLeftGroup
 	})
 }
 

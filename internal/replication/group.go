@@ -46,6 +46,8 @@ type Group struct {
 	proposedIndex uint64
 	isAwake       bool
 	isClosed      bool
+	// isRemovalDeferred is true if the replica has left its group, and only the store can permit its deletion.
+	isRemovalDeferred bool
 
 	election               election
 	rejoinCheck            RejoinCheck
@@ -158,7 +160,9 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 	g.setMembership(checkpoint.Membership)
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
 	g.appliedIndex = g.checkpointIndex
-	g.unverifiedQuorumStarts = unverifiedQuorumStarts{firstEntries: checkpoint.UnverifiedQuorumStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
+	g.unverifiedQuorumStarts = unverifiedQuorumStarts{
+		firstEntries: checkpoint.UnverifiedQuorumStarts, appliedTerm: snapshot.GetMetadata().GetTerm(),
+	}
 	g.splits = splits{entries: checkpoint.Splits}
 	g.failOnError(g.machine.Restore(g.checkpointIndex, checkpoint.State))
 }

@@ -87,6 +87,7 @@ func (g *Group) tryRemove(index uint64) bool {
 		return false
 	}
 	if !g.options.Verifier.GetState(g.host.Now()).isCurrent() {
+		g.isRemovalDeferred = true
 		return false // After ErrRevoked the node keeps its log.
 	}
 	g.remove()

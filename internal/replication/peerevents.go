@@ -29,6 +29,10 @@ func (s *GroupSet) HandleFrame(p *peers.Peer, frame *rpb.Frame) {
 		s.sendReport(p, query.GroupId, query.Round)
 		if group := s.groups[query.GroupId]; group != nil {
 			group.excluder.noteContact(p, query.HasPassedCheck)
+			// A voter that excludes an empty replica sends it no Raft message.
+			if len(group.knownMembership.Members) == 0 {
+				group.rejoinCheck.contact = p
+			}
 		}
 	}
 }

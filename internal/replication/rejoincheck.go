@@ -106,7 +106,7 @@ func (c *RejoinCheck) buildView() rejoin.View[uint64] {
 			view.IsLearner = member.IsLearner
 		} else if !member.IsLearner {
 			report := c.reports[member.ReplicaId]
-			isAwaited := awaitsStore || !report.HasReported && c.host.Now() < c.startWait.deadline
+			isAwaited := awaitsStore || !report.HasReported && c.host.Now() < c.startWait.deadline && !c.isLost(member)
 			report.IsSilent = !isAwaited && c.host.Now()-max(c.closedAt, report.receivedAt) >= timeouts.RejoinSilence
 			report.IsLost, report.IsCovered = c.isLost(member), c.isCovered(member, false)
 			view.OtherVoters = append(view.OtherVoters, report.Voter)

@@ -18,6 +18,8 @@ type GroupStatus struct {
 	AwaitedNodeIDs []uint64
 	// IsExclusionChanging is true while the start or the end of an exclusion is incomplete.
 	IsExclusionChanging bool
+	// HasLeftGroup is true for a removed replica that the node has yet to delete.
+	HasLeftGroup bool
 	// IsLoading is the result of StateLoader.IsLoading.
 	IsLoading bool
 	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
@@ -38,6 +40,7 @@ func (g *Group) GetStatus() GroupStatus {
 		IsExclusionChanging: g.excluder.isChanging(),
 	}
 	status.IsLoading, status.LastTerm = g.isLoading(), g.getLogEnd().term
+	status.HasLeftGroup = g.isRemovalDeferred
 	for _, voter := range g.rejoinCheck.listAwaitedVoters() {
 		status.AwaitedNodeIDs = append(status.AwaitedNodeIDs, voter.NodeId)
 	}

@@ -118,7 +118,8 @@ func TestFrequentElectionsDoNotPostponeRetention(t *testing.T) {
 func TestSlowClockOfLeaderDeletesNoSessionWhileFollowerIsStopped(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"running leader": false, "restarted leader": true} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *settings) { s.Retention = 4 * time.Minute; useCurrentBinaries(s) }, func(s *scenario) {
+			configure := func(s *settings) { s.Retention = 4 * time.Minute; useCurrentBinaries(s) }
+			runScenario(t, configure, func(s *scenario) {
 				s.waitForInitialSplits()
 				defer s.c.holdDown(true)()
 				s.sleep(s.settings.Retention) // The last time that C has reported is now as wrong as a slow clock.

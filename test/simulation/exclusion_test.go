@@ -10,7 +10,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/controller"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/partition"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -396,5 +398,48 @@ func TestExcludedVoterDoesNotVerifyOldDisks(t *testing.T) {
 		s.sleep(10 * time.Second)
 		s.recoverFromBucket()
 		s.removeAbandonedLogs()
+	})
+}
+
+func TestNodeWithRemovedReplicasIsReadyDuringStoreOutage(t *testing.T) {
+	runScenario(t, func(s *settings) { s.nodeCount, s.DeadNodeTimeout = 4, 15*time.Second }, func(s *scenario) {
+		s.commitToAllSessions()
+		release := s.b.holdDown(true)
+		s.sleep(time.Minute)
+		s.store.outageCount++
+		release()
+		s.waitUntil("the readiness of all nodes", s.checkReadiness)
+		s.store.outageCount--
+	})
+}
+
+// C misses a split, so its replica of the right half starts empty. The controller cannot tell it the membership.
+func TestExcludedVoterRejoinsSplitThatItHasMissed(t *testing.T) {
+	runScenario(t, func(s *settings) { useCurrentBinaries(s); s.sessionCount = 12 }, func(s *scenario) {
+		s.commitToAllSessions()
+		s.requireFlush()
+		s.sleep(time.Second)
+		isLagging := true
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
+				return message.GroupId == controller.GroupID || isLagging && route.to == s.c.address
+			})
+			return true
+		}
+		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Shard).RequestSplit(0, 0) })
+		s.sleep(time.Second)
+		if s.b.getReplica(1<<63) == nil || s.c.getReplica(1<<63) != nil {
+			s.fail("expected that only A and B have applied the split")
+		}
+		releaseC := s.c.holdDown(true)
+		isLagging = false
+		s.sleep(exclusionDelay)
+		s.commitToAllSessions()
+		s.sleep(2 * time.Minute) // Both halves flush.
+		releaseA := s.a.holdDown(true)
+		releaseC()
+		s.commitToAllSessions()
+		s.network.filterFrame = nil
+		releaseA()
 	})
 }

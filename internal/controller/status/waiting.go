@@ -18,7 +18,8 @@ func describeWaitAction(input Input) string {
 			awaitsStore = awaitsStore || replica.GetAwaitsStore()
 			for _, other := range group.Membership.GetMembers() {
 				// recover refuses a node that answers.
-				if !clustermap.AwaitsNode(replica, other.NodeId) || input.Observations.GetNodeReport(other.NodeId) != nil {
+				if !clustermap.AwaitsNode(replica, other.NodeId) ||
+					input.Observations.GetNodeReport(other.NodeId) != nil {
 					continue
 				}
 				if id := clustermap.FormatID(other.NodeId); !slices.Contains(nodeIDs, id) {
