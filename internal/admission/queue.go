@@ -7,14 +7,14 @@ import (
 	"time"
 )
 
-// Queue.CheckBacklog returns these errors.
+// Queue.CheckQueueSize returns these errors.
 var (
-	ErrBacklogFull = errors.New("the backlog is full")
-	ErrWaitTooLong = errors.New("the backlog is too long for the timeout")
+	ErrQueueFull   = errors.New("the queue is full")
+	ErrWaitTooLong = errors.New("the queue is too long for the timeout")
 )
 
-// totalBacklogFactor times maxBacklogSize bounds the backlogs of all tokens of a Queue together.
-const totalBacklogFactor = 6
+// totalQueueFactor times maxQueueSize bounds the queues of all tokens of a Queue together.
+const totalQueueFactor = 6
 
 // Key names the owners of a request, from the widest to the narrowest.
 type Key struct {
@@ -78,18 +78,18 @@ type Waiter[T any] struct {
 //  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its most
 //     urgent request and round-robin by client, so that the delay is divided between clients of high and low rates.
 //     The most urgent one expires first. After a quarter of its timeout it also takes the round-robin turns, but
-//     leaves them to an oldest request that has waited for less than a quarter of its own. Once the backlog has had
+//     leaves them to an oldest request that has waited for less than a quarter of its own. Once the queue has had
 //     refusals, the most urgent one is the oldest, and round-robin keeps its turns. A quiet client always does.
 //     A request that has already had its turn (Request.IsResumed) comes first.
 //  4. A request expires unless it can be finished within three quarters of its timeout. The group's throughput
 //     predicts the execution time, which counts for at most half of it.
-//  5. A backlog is bounded by maxBacklogSize for each token. While a group refuses a third of its requests, its
-//     backlog is also bounded by what it serves in half of a request's timeout. A bound applies to the clients that
-//     have at least an equal part of it, and twice maxBacklogSize to all. Both shrink so that a token gets at most
+//  5. A queue is bounded by maxQueueSize for each token. While a group refuses a third of its requests, its
+//     queue is also bounded by what it serves in half of a request's timeout. A bound applies to the clients that
+//     have at least an equal part of it, and twice maxQueueSize to all. Both shrink so that a token gets at most
 //     half of what the others leave of the total, and at least one request.
 type Queue[T any] struct {
-	capacity, maxBacklogSize int
-	root                     owner
+	capacity, maxQueueSize int
+	root                   owner
 	// tokens is never pruned, because its keys come from the cluster's token file.
 	tokens       map[string]*owner
 	expiries     expiryHeap
@@ -103,22 +103,22 @@ type owner struct {
 	parent   *owner
 	children map[any]*owner
 	// heldCost is 0 for a client.
-	heldCost, backlogCost, backlogSize int
-	// waiting holds the children that have a backlog or, for a client, its waiters. The front is next.
+	heldCost, queuedCost, queuedSize int
+	// waiting holds the children that have waiters or, for a client, its waiters. The front is next.
 	waiting list.List
 	// arrivals holds all waiters of a group, the oldest first. expiries holds the same waiters.
 	arrivals         list.List
 	expiries         expiryHeap
 	isRoundRobinNext bool
-	// throughput is that of the current backlog of a group.
+	// throughput is that of the current queue of a group.
 	throughput throughputMeter
-	// element is in parent.waiting while backlogSize is positive.
+	// element is in parent.waiting while queuedSize is positive.
 	element *list.Element
 }
 
-// NewQueue returns an empty Queue. maxBacklogSize applies to the sum of Request.Size of each token.
-func NewQueue[T any](capacity, maxBacklogSize int) *Queue[T] {
-	return &Queue[T]{capacity: capacity, maxBacklogSize: maxBacklogSize, tokens: map[string]*owner{}}
+// NewQueue returns an empty Queue. maxQueueSize applies to the sum of Request.Size of each token.
+func NewQueue[T any](capacity, maxQueueSize int) *Queue[T] {
+	return &Queue[T]{capacity: capacity, maxQueueSize: maxQueueSize, tokens: map[string]*owner{}}
 }
 
 // TryAcquire admits a request if there is capacity for it that no waiting request of its token can take.
@@ -150,7 +150,7 @@ func (q *Queue[T]) CanMove(grant Grant, groupKey any) bool {
 	}
 	grant.group.addCost(-grant.cost)
 	defer grant.group.addCost(grant.cost)
-	return group.backlogSize == 0 && q.hasCapacity(token, group.heldCost)
+	return group.queuedSize == 0 && q.hasCapacity(token, group.heldCost)
 }
 
 // Move returns the replacement of grant in the group groupKey of the same token. It is for a request whose release
@@ -162,14 +162,14 @@ func (q *Queue[T]) Move(grant Grant, groupKey any) Grant {
 	return Grant{group, grant.cost}
 }
 
-// CheckBacklog applies rule 5. After an error the caller refuses request, and otherwise calls Enqueue. The two are
+// CheckQueueSize applies rule 5. After an error the caller refuses request, and otherwise calls Enqueue. The two are
 // separate so that the caller copies no request that is refused.
-func (q *Queue[T]) CheckBacklog(request Request) (err error) {
+func (q *Queue[T]) CheckQueueSize(request Request) (err error) {
 	token := q.getToken(request.Token)
-	remainingSize := totalBacklogFactor*q.maxBacklogSize - (q.root.backlogSize - token.backlogSize)
-	maxBacklogSize := min(q.maxBacklogSize, remainingSize/4)
-	if token.backlogSize >= max(1, 2*maxBacklogSize) {
-		return ErrBacklogFull
+	remainingSize := totalQueueFactor*q.maxQueueSize - (q.root.queuedSize - token.queuedSize)
+	maxQueueSize := min(q.maxQueueSize, remainingSize/4)
+	if token.queuedSize >= max(1, 2*maxQueueSize) {
+		return ErrQueueFull
 	}
 	group := token.children[request.Group]
 	if group == nil {
@@ -179,14 +179,14 @@ func (q *Queue[T]) CheckBacklog(request Request) (err error) {
 	if client == nil {
 		return nil
 	}
-	// Each minimum reaches a bound only if the whole backlog does, and the client has an equal part of that bound.
-	cost := min(group.backlogCost, client.backlogCost*group.waiting.Len())
-	size := min(token.backlogSize, client.backlogSize*group.waiting.Len()*token.waiting.Len())
+	// Each minimum reaches a bound only if the whole queue does, and the client has an equal part of that bound.
+	cost := min(group.queuedCost, client.queuedCost*group.waiting.Len())
+	size := min(token.queuedSize, client.queuedSize*group.waiting.Len()*token.waiting.Len())
 	switch {
 	case group.throughput.isOverloaded() && group.throughput.estimateDuration(cost) >= request.Timeout/2:
 		err = ErrWaitTooLong
-	case size >= maxBacklogSize:
-		err = ErrBacklogFull
+	case size >= maxQueueSize:
+		err = ErrQueueFull
 	default:
 		return nil
 	}
@@ -210,7 +210,7 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	token := q.getToken(request.Token)
 	group := q.getChild(token, request.Group)
 	client := q.getChild(group, request.Client)
-	if group.backlogSize == 0 {
+	if group.queuedSize == 0 {
 		group.throughput = throughputMeter{startTime: now}
 	}
 	group.throughput.offeredCost += request.Cost
@@ -221,13 +221,13 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	expiryTime := now + request.GetMaxWaitTime()
 	heap.Push(&q.expiries, expiry{expiryTime, q.arrivalCount, waiter, &waiter.heapIndex})
 	for o := client; o != &q.root; o = o.parent {
-		if o.backlogSize == 0 {
+		if o.queuedSize == 0 {
 			o.element = o.parent.waiting.PushBack(o)
 		}
-		o.backlogSize += waiter.size
-		o.backlogCost += waiter.cost
+		o.queuedSize += waiter.size
+		o.queuedCost += waiter.cost
 	}
-	q.root.backlogSize += waiter.size
+	q.root.queuedSize += waiter.size
 	if request.IsResumed {
 		client.waiting.MoveToFront(waiter.element)
 		group.arrivals.MoveToFront(waiter.arrival)
@@ -302,13 +302,13 @@ func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
 	heap.Remove(&q.expiries, waiter.heapIndex)
 	heap.Remove(&group.expiries, waiter.groupHeapIndex)
 	for o := client; o != &q.root; o = o.parent {
-		o.backlogSize -= waiter.size
-		o.backlogCost -= waiter.cost
-		if o.backlogSize == 0 {
+		o.queuedSize -= waiter.size
+		o.queuedCost -= waiter.cost
+		if o.queuedSize == 0 {
 			o.parent.waiting.Remove(o.element)
 		}
 	}
-	q.root.backlogSize -= waiter.size
+	q.root.queuedSize -= waiter.size
 	q.pruneOwner(client)
 	q.pruneOwner(group)
 	return true
@@ -334,7 +334,7 @@ func (q *Queue[T]) GetBlockingGroups() (keys []any) {
 	isExhausted := q.root.heldCost >= q.capacity && len(q.expiries) > 0
 	for _, token := range q.tokens {
 		for key, group := range token.children {
-			otherWaitingCount := token.waiting.Len() - min(group.backlogSize, 1)
+			otherWaitingCount := token.waiting.Len() - min(group.queuedSize, 1)
 			if isExhausted || otherWaitingCount > 0 {
 				keys = append(keys, key)
 			}
@@ -402,7 +402,7 @@ func (q *Queue[T]) getChild(parent *owner, key any) *owner {
 
 // pruneOwner removes a group or client that neither holds capacity nor waits.
 func (q *Queue[T]) pruneOwner(o *owner) {
-	if o.heldCost == 0 && o.backlogSize == 0 {
+	if o.heldCost == 0 && o.queuedSize == 0 {
 		delete(o.parent.children, o.key)
 		*o = owner{}
 		q.spareOwners = append(q.spareOwners, o)

@@ -101,13 +101,13 @@ func TestRequestsExpireByTheirOwnTimeout(t *testing.T) {
 	}
 }
 
-func TestFullBacklogRefusesOnlyItsCause(t *testing.T) {
-	const maxBacklogSize = 100
-	q := NewQueue[string](1, maxBacklogSize)
+func TestFullQueueRefusesOnlyItsCause(t *testing.T) {
+	const maxQueueSize = 100
+	q := NewQueue[string](1, maxQueueSize)
 	var counts []int
 	for _, name := range []string{"a1x", "a1y", "a2x", "a3x", "b1x"} {
 		count := 0
-		for q.CheckBacklog(newRequest(name)) == nil {
+		for q.CheckQueueSize(newRequest(name)) == nil {
 			q.Enqueue(0, newRequest(name), name)
 			count++
 		}
@@ -158,7 +158,7 @@ func TestRandomOperationsKeepTheBoundAndLeaveNoState(t *testing.T) {
 			grants = grants[1:]
 		case operation == 3 && len(waiters) > 0:
 			q.Remove(waiters[max(0, len(waiters)-1-random.IntN(200))])
-		case q.CheckBacklog(request) == nil:
+		case q.CheckQueueSize(request) == nil:
 			waiters = append(waiters, q.Enqueue(now, request, ""))
 		}
 		if q.GetHeldCost() >= capacity+maxCost {
@@ -170,7 +170,7 @@ func TestRandomOperationsKeepTheBoundAndLeaveNoState(t *testing.T) {
 	}
 	dequeueAll(q, 0)
 	for name, token := range q.tokens {
-		if len(token.children) > 0 || token.heldCost != 0 || token.backlogSize != 0 || token.backlogCost != 0 {
+		if len(token.children) > 0 || token.heldCost != 0 || token.queuedSize != 0 || token.queuedCost != 0 {
 			t.Errorf("token %s is left with %+v", name, token)
 		}
 	}
@@ -191,7 +191,7 @@ func TestGoodputHoldsInOverloadAndLatencyRecovers(t *testing.T) {
 			client++
 			key := Key{"a", client % 7, client % 1000}
 			request := Request{Key: key, Cost: GetExecutionCost(700), Size: 1200, Timeout: timeout}
-			if q.CheckBacklog(request) == nil {
+			if q.CheckQueueSize(request) == nil {
 				q.Enqueue(now, request, now)
 			}
 		}
@@ -233,32 +233,32 @@ func TestUrgentRequestOvertakesOnlyOtherClients(t *testing.T) {
 	}
 }
 
-func TestBacklogWithShortTimeoutsDoesNotStarveLongTimeout(t *testing.T) {
-	const backlogLength, interval = 10, 100 * time.Millisecond
+func TestQueueWithShortTimeoutsDoesNotStarveLongTimeout(t *testing.T) {
+	const queueLength, interval = 10, 100 * time.Millisecond
 	q := NewQueue[string](1, 100)
-	busy := Request{Key: Key{Client: "busy"}, Cost: 1, Size: 1, Timeout: 3 * backlogLength * interval}
+	busy := Request{Key: Key{Client: "busy"}, Cost: 1, Size: 1, Timeout: 3 * queueLength * interval}
 	quiet := Request{Key: Key{Client: "quiet"}, Cost: 1, Size: 1, Timeout: time.Hour}
 	var quietWaiter *Waiter[string]
-	for step := range 5 * backlogLength {
+	for step := range 5 * queueLength {
 		now := time.Duration(step) * interval
 		q.Enqueue(now, busy, "busy")
-		if step == 3*backlogLength {
+		if step == 3*queueLength {
 			quietWaiter = q.Enqueue(now, quiet, "quiet")
 		}
-		if step >= backlogLength {
+		if step >= queueLength {
 			q.Release(q.Dequeue(now).Grant)
 		}
 	}
 	if !quietWaiter.Grant.IsHeld() {
-		t.Errorf("the quiet request still waits after %d admissions", 2*backlogLength)
+		t.Errorf("the quiet request still waits after %d admissions", 2*queueLength)
 	}
 }
 
-func TestQuietClientKeepsItsTurnBesideUrgentBacklog(t *testing.T) {
-	const busyClientCount, backlogLength, busyTimeout = 3, 90, 4 * time.Second
+func TestQuietClientKeepsItsTurnBesideUrgentQueue(t *testing.T) {
+	const busyClientCount, queueLength, busyTimeout = 3, 90, 4 * time.Second
 	for _, quietTimeout := range []time.Duration{busyTimeout, time.Hour} {
 		q := NewQueue[string](1, 100)
-		for index := range backlogLength {
+		for index := range queueLength {
 			key := Key{Client: index % busyClientCount}
 			q.Enqueue(0, Request{Key: key, Cost: 1, Size: 1, Timeout: busyTimeout}, "busy")
 		}

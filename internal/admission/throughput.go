@@ -5,7 +5,7 @@ import "time"
 // minPeriodDuration is longer than the time between two replication rounds of an overloaded node.
 const minPeriodDuration = 500 * time.Millisecond
 
-// throughputMeter measures the admissions from one uninterrupted backlog. Only an admission ends a period, so a stall
+// throughputMeter measures the admissions from one uninterrupted queue. Only an admission ends a period, so a stall
 // of any length lies within one period. Each result is the better one of two periods, so a stall changes none.
 type throughputMeter struct {
 	// These fields describe the current period.
@@ -31,7 +31,7 @@ func (m *throughputMeter) addAdmission(now time.Duration, cost int) {
 	}
 	excessCost := m.refusedCost
 	if m.periods[1].isOverloaded {
-		// Refusals pause whenever the throughput rises, because the backlog then grows to its new bound.
+		// Refusals pause whenever the throughput rises, because the queue then grows to its new bound.
 		excessCost = m.offeredCost - m.admittedCost
 	}
 	finished := throughputPeriod{

@@ -35,7 +35,7 @@ func (m *partitionModel) runLoad(duration time.Duration, offeredCount, capacity 
 		for range offeredCount {
 			m.clientIndex = (m.clientIndex + 1) % 100
 			request := newModelRequest(m.clientIndex, modelTimeout)
-			if m.queue.CheckBacklog(request) != nil {
+			if m.queue.CheckQueueSize(request) != nil {
 				result.refusedOnArrivalCount++
 				continue
 			}
@@ -69,7 +69,7 @@ func TestLastingExcessIsRefusedOnArrival(t *testing.T) {
 		"a quiet client": newModelRequest("quiet", modelTimeout), "a long timeout": newModelRequest(0, time.Minute),
 	} {
 		for range 50 {
-			if err := m.queue.CheckBacklog(request); err != nil {
+			if err := m.queue.CheckQueueSize(request); err != nil {
 				t.Fatalf("a request with %s got %v, expected it to wait", name, err)
 			}
 			m.queue.Enqueue(m.now, request, m.now)

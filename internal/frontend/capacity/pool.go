@@ -93,7 +93,7 @@ func (p *Pool) IsShared() bool {
 func (p *Pool) CheckQueue(request admission.Request) *pb.Error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	err := p.queue.CheckBacklog(request)
+	err := p.queue.CheckQueueSize(request)
 	// The dispatcher is one task among many receivers. If they added requests faster than it removes expired ones, it
 	// would admit none, and refuse each after its caller has left.
 	isDispatcherLate := p.queue.HasOverdueRequest(request.Key, p.runtime.Elapsed()-2*timeouts.AdmissionCheckInterval)
