@@ -22,6 +22,7 @@ type fixture struct {
 	t        *testing.T
 	process  *simsched.Process
 	pipeline *Pipeline
+	routes   *pb.Routes
 	// writes has the submitted writes in their order, and writeAges the age of each at that time.
 	writes    []backend.Write
 	writeAges []time.Duration
@@ -33,9 +34,9 @@ const commitLatency = 10 * time.Millisecond
 func runPipeline(t *testing.T, seed uint64, script func(*fixture)) uint64 {
 	scheduler := simsched.New(seed)
 	err := scheduler.Run(time.Hour, func(main *simsched.Process) {
-		f := &fixture{t: t, process: main}
+		f := &fixture{t: t, process: main, routes: new(pb.Routes)}
 		f.pipeline = New(Options{
-			Runtime: main, Backend: f, Transport: f, GetRoutes: func() *pb.Routes { return new(pb.Routes) },
+			Runtime: main, Backend: f, Transport: f, GetRoutes: func() *pb.Routes { return f.routes },
 			Logger: slog.New(slog.DiscardHandler), CapacityDivisor: 512,
 		})
 		script(f)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -98,4 +99,23 @@ func TestForwardingIsNotLimitedByTheDefaultsOfTheSDK(t *testing.T) {
 	if err == nil || strings.Contains(err.Error(), "MaxInFlightCount") {
 		t.Errorf("got error %v, expected a timeout without routes", err)
 	}
+}
+
+// After a split the session is in another group of the queue, which has free capacity.
+func TestWriteDoesNotOvertakeWaitingWriteAfterSplit(t *testing.T) {
+	const commitCount = 20
+	runPipeline(t, 1, func(f *fixture) {
+		stream := f.openStream()
+		for id := range uint64(commitCount) {
+			if id == commitCount-1 {
+				f.routes = &pb.Routes{Routes: []*pb.Route{{}, {FirstHash: 1, LastHash: math.MaxUint64}}}
+			}
+			f.sendRequests(stream, newCommit(id, 60_000))
+		}
+		for _, response := range f.receiveResponses(stream, commitCount) {
+			if response.Commit.GetVersion() != response.Id+1 {
+				t.Errorf("response = %v; expected version %d", response, response.Id+1)
+			}
+		}
+	})
 }
