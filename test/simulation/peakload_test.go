@@ -221,7 +221,8 @@ func TestLaggingFollowerAtPeakLoadInheritsItsShare(t *testing.T) {
 	runAtPeakLoad(t, func(f *fleet) {
 		route := drawElement(f.random, f.machines[0].node.Agent().GetRoutes().Routes...)
 		leader := f.findMachine(route.LeaderAddress)
-		followers := slices.DeleteFunc(slices.Clone(route.Addresses), func(a string) bool { return a == leader.address })
+		followers := slices.DeleteFunc(slices.Clone(route.Addresses),
+			func(address string) bool { return address == leader.address })
 		lagging, current := f.findMachine(followers[0]), f.findMachine(followers[1])
 		f.network.filterFrame = func(path link, frame *rpb.Frame) bool {
 			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
