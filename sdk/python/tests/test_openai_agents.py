@@ -323,3 +323,19 @@ async def test_cancellation_propagates_after_the_write(endpoints, session_id):
         with pytest.raises(asyncio.CancelledError):
             await append
         assert (await client.stat(session_id)).next_index == 1
+
+
+async def test_run_recreates_a_session_that_its_subclass_has_cleared(endpoints, session_id):
+    class TrimmingSession(QCommitSession):
+        async def add_items(self, items, *, wrapper=None):
+            await super().add_items(items, wrapper=wrapper)
+            kept_items = await self.get_items(2, wrapper=wrapper)
+            await self.clear_session()
+            await super().add_items(kept_items, wrapper=wrapper)
+
+    items, wrapper = create_items(3), agents.RunContextWrapper(None)
+    async with qcommit.AsyncClient(endpoints) as client:
+        session = TrimmingSession(session_id, client)
+        for item in items:
+            await session.add_items([item], wrapper=wrapper)
+        assert await session.get_items() == items[1:]

@@ -10,7 +10,7 @@ const tokenPrefix = "r1-";
 
 interface ViewState extends Position {
   rewriteVersion: number;
-  /** Another writer has removed items since the run's read. */
+  /** Since the run's read, another writer has removed items, or the run has rewritten those of another writer. */
   isStale: boolean;
   /** The digests of the items before `nextIndex` that other writers have added since the run's read. */
   foreignDigests: string[];
@@ -27,11 +27,7 @@ function computeDigest(content: Buffer | string): string {
  * the view accounts for each change of the session up to that version.
  */
 export class RunView {
-  /** `pauseToken` is the token of the run's last pause. */
-  private constructor(
-    private state: ViewState,
-    public pauseToken?: string,
-  ) {}
+  private constructor(private state: ViewState) {}
 
   static fromHistory({ version, rewriteVersion, firstIndex, nextIndex }: History): RunView {
     const position = { version, rewriteVersion, firstIndex, nextIndex };
@@ -40,7 +36,7 @@ export class RunView {
 
   static fromToken(sessionId: string, token: string): RunView {
     const json = Buffer.from(token.slice(token.indexOf(".") + 1), "base64url").toString();
-    if (token === formatToken(sessionId, json)) return new RunView(JSON.parse(json) as ViewState, token);
+    if (token === formatToken(sessionId, json)) return new RunView(JSON.parse(json) as ViewState);
     throw new InvalidArgumentError(
       `resumeToken is ${JSON.stringify(token.slice(0, 40))}; ` +
         `expected a result of getResumeToken for session ${JSON.stringify(sessionId)}`,
@@ -76,6 +72,12 @@ export class RunView {
   /** Records the result of the run's own compare-and-swap. */
   recordPosition(position: Partial<Position>): void {
     Object.assign(this.state, position);
+  }
+
+  /** Records the run's own removal. It can then store other writers' items again, which would pass for its own. */
+  recordRemoval(position: Partial<Position>): void {
+    this.recordPosition(position);
+    this.state.isStale ||= this.state.foreignDigests.length > 0;
   }
 
   /** Records the calls and results among `items`, which the run has appended or, with `isCompaction`, left. */

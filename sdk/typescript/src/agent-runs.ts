@@ -1,20 +1,13 @@
 // Finds the view of the run that a request of the OpenAI Agents SDK names. The runner passes a receipt with an append,
 // but only a RunContext with a compaction, and a serialized RunState keeps neither.
 import type { AgentInputItem, RunContext } from "@openai/agents";
-import { LRUCache } from "lru-cache";
 import { RunView } from "./agent-run-view.js";
 import { findPendingCalls, getToolCall, type ToolCall } from "./agent-tool-calls.js";
 
-/** Bounds the memory of `lastPauseTokens`. A run whose token was evicted needs `resumeToken` to compact. */
-const maxTokenCacheSize = 8 << 20;
+/** The views of the open runs by session ID. All session objects of one client share them. */
+type OpenViews = WeakMap<RunContext, Map<string, Set<RunView>>>;
 
-/** What all session objects of one client share. Both maps are by session ID. */
-interface ClientRuns {
-  openViews: WeakMap<RunContext, Map<string, Set<RunView>>>;
-  lastPauseTokens: LRUCache<string, string>;
-}
-
-const runsByClient = new WeakMap<object, ClientRuns>();
+const viewsByClient = new WeakMap<object, OpenViews>();
 
 /** The runner stores a model's output only when a run ends or pauses. */
 function hasModelOutput(items: AgentInputItem[]): boolean {
@@ -24,56 +17,48 @@ function hasModelOutput(items: AgentInputItem[]): boolean {
 
 /** The runs of one session that have not stored their final output. A failed run stays open, as it can resume. */
 export class OpenRuns {
-  readonly #clientRuns: ClientRuns;
+  readonly #openViews: OpenViews;
   /** The view from the caller's `resumeToken`. */
   readonly #tokenView: RunView | undefined;
-  /** The token belongs to the first run of its session object. */
-  #isTokenUsed = false;
+  /** The `resumeToken`, until the first run of the session object has taken it. */
+  #unusedToken: string | undefined;
 
   constructor(
     client: object,
     private readonly sessionId: string,
     resumeToken: string | undefined,
   ) {
-    this.#clientRuns = runsByClient.get(client) ?? {
-      openViews: new WeakMap(),
-      lastPauseTokens: new LRUCache<string, string>({
-        maxSize: maxTokenCacheSize,
-        sizeCalculation: (token, key) => token.length + key.length,
-      }),
-    };
-    runsByClient.set(client, this.#clientRuns);
+    this.#openViews = viewsByClient.get(client) ?? new WeakMap();
+    viewsByClient.set(client, this.#openViews);
+    this.#unusedToken = resumeToken;
     this.#tokenView = resumeToken === undefined ? undefined : RunView.fromToken(sessionId, resumeToken);
   }
 
   addView(runContext: RunContext, view: RunView): void {
-    this.#isTokenUsed = true;
+    this.#unusedToken = undefined;
     this.#getViews(runContext).add(view);
   }
 
   /**
    * Returns the view that all open runs of `runContext` have in common, or undefined if they differ. A context without
-   * runs was deserialized, and continues the client's last pause if it has the decision for which that one waits.
+   * runs was deserialized, and only `resumeToken` identifies its run: call IDs and decisions can repeat.
    */
-  findView(runContext: RunContext, newItems: AgentInputItem[] = []): RunView | undefined {
+  findView(runContext: RunContext): RunView | undefined {
     const [views, tokenView] = [this.#getViews(runContext), this.#tokenView];
-    if (tokenView && !this.#isTokenUsed) {
+    if (tokenView && this.#unusedToken) {
       // A RunState that was not serialized still has the view from which the token came.
-      for (const view of views) if (view.formatToken(this.sessionId) === tokenView.pauseToken) views.delete(view);
+      for (const view of views) if (view.formatToken(this.sessionId) === this.#unusedToken) views.delete(view);
       this.addView(runContext, tokenView);
-    }
-    const pauseToken = this.#clientRuns.lastPauseTokens.get(this.sessionId);
-    if (views.size === 0 && pauseToken !== undefined) {
-      const view = RunView.fromToken(this.sessionId, pauseToken);
-      const hasResult = findPendingCalls(newItems, view.pendingCalls).length < view.pendingCalls.length;
-      if (hasResult || findDecidedIds(runContext, view.pendingCalls).length > 0) views.add(view);
     }
     return this.listTokens(runContext).length === 1 ? [...views].at(-1) : undefined;
   }
 
   /** Returns the distinct tokens of the open runs of `runContext`. */
   listTokens(runContext: RunContext): string[] {
-    return [...new Set([...this.#getViews(runContext)].map((view) => view.formatToken(this.sessionId)))];
+    const views = this.#getViews(runContext);
+    // A resumed run can pause again without any write, and so without a view.
+    if (views.size === 0 && this.#unusedToken) return [this.#unusedToken];
+    return [...new Set([...views].map((view) => view.formatToken(this.sessionId)))];
   }
 
   /**
@@ -90,20 +75,14 @@ export class OpenRuns {
   /** Records that the run of `view` has stored `items`, with which it may have paused or ended. */
   recordItems(runContext: RunContext, view: RunView, items: AgentInputItem[], isCompaction = false): void {
     view.recordCalls(items, isCompaction);
-    const [views, { lastPauseTokens }] = [this.#getViews(runContext).add(view), this.#clientRuns];
-    if (view.pendingCalls.length > 0) {
-      view.pauseToken = view.formatToken(this.sessionId);
-      lastPauseTokens.set(this.sessionId, view.pauseToken);
-    } else if (hasModelOutput(items)) {
-      views.delete(view);
-      if (lastPauseTokens.peek(this.sessionId) === view.pauseToken) lastPauseTokens.delete(this.sessionId);
-    }
+    const views = this.#getViews(runContext).add(view);
+    if (view.pendingCalls.length === 0 && hasModelOutput(items)) views.delete(view);
   }
 
   #getViews(runContext: RunContext): Set<RunView> {
-    const viewsBySessionId = this.#clientRuns.openViews.get(runContext) ?? new Map<string, Set<RunView>>();
+    const viewsBySessionId = this.#openViews.get(runContext) ?? new Map<string, Set<RunView>>();
     const views = viewsBySessionId.get(this.sessionId) ?? new Set();
-    this.#clientRuns.openViews.set(runContext, viewsBySessionId.set(this.sessionId, views));
+    this.#openViews.set(runContext, viewsBySessionId.set(this.sessionId, views));
     return views;
   }
 }

@@ -43,8 +43,23 @@ export interface QcommitSessionOptions {
 const replaceSchema: Schema<ReplaceOptions> = { expectedVersion: validateInteger };
 const sessionSchema: Schema<QcommitSessionOptions> = { resumeToken: validateString };
 
+interface RunnerCall {
+  /** Undefined after the call, because a timer that an override has started inherits its asynchronous context. */
+  session: QcommitSession | undefined;
+  view: RunView | undefined;
+  isRead: boolean;
+}
+
 /** Passes a run's view through `getItems` and `addItems`, which a subclass can override with any parameters. */
-const runnerCalls = new AsyncLocalStorage<{ session: QcommitSession; view: RunView | undefined; isRead: boolean }>();
+const runnerCalls = new AsyncLocalStorage<RunnerCall>();
+
+async function runInCall<Result>(call: RunnerCall, operation: () => Promise<Result>): Promise<Result> {
+  try {
+    return await runnerCalls.run(call, operation);
+  } finally {
+    call.session = undefined;
+  }
+}
 
 /** A `Session` of the OpenAI Agents SDK. Each item is one JSON message, and each change is atomic. */
 export class QcommitSession
@@ -104,8 +119,8 @@ export class QcommitSession
   async getItemsWithCompactionOwnership(
     runContext?: RunContext,
   ): Promise<{ items: AgentInputItem[]; ownership: object }> {
-    const call = { session: this, view: undefined as RunView | undefined, isRead: true };
-    const items = await runnerCalls.run(call, () => this.getItems(undefined, runContext));
+    const call: RunnerCall = { session: this, view: undefined, isRead: true };
+    const items = await runInCall(call, () => this.getItems(undefined, runContext));
     if (runContext && call.view) this.#runs.addView(runContext, call.view);
     return { items, ownership: call.view ?? {} };
   }
@@ -114,10 +129,11 @@ export class QcommitSession
   async addItems(items: AgentInputItem[]): Promise<void> {
     const messages = encodeItems(items);
     if (messages.length === 0) return;
-    const call = runnerCalls.getStore();
-    const view = call?.session === this && !call.isRead ? call.view : undefined;
-    if (view) await this.#appendForRun(view, messages);
-    else await this.#runInOrder(() => this.#store.writeMessages(messages, { kind: "append" }));
+    const view = this.#findCallerView();
+    await this.#runWrite(view, async () => {
+      const position = await this.#store.writeMessages(messages, { kind: "append", expectedVersion: view?.version });
+      view?.recordPosition(position);
+    });
   }
 
   /** Appends the items of a run. It throws `HistoryChangedError` instead of recreating a session that the run has read. */
@@ -126,8 +142,8 @@ export class QcommitSession
     ownership: object | null,
     runContext?: RunContext,
   ): Promise<void> {
-    const view = ownership instanceof RunView ? ownership : runContext && this.#runs.findView(runContext, items);
-    await runnerCalls.run({ session: this, view, isRead: false }, () => this.addItems(items, runContext));
+    const view = ownership instanceof RunView ? ownership : runContext && this.#runs.findView(runContext);
+    await runInCall({ session: this, view, isRead: false }, () => this.addItems(items, runContext));
     if (runContext && view) this.#runs.recordItems(runContext, view, items);
   }
 
@@ -153,27 +169,41 @@ export class QcommitSession
    * Removes and returns the last item. Concurrent callers get different items. A later message that is not a JSON
    * object stays in the session.
    */
-  popItem(): Promise<AgentInputItem | undefined> {
+  popItem(runContext?: RunContext): Promise<AgentInputItem | undefined> {
+    const view = this.#findCallerView(runContext);
     return this.#runUpdate(async () => {
-      let history = await this.#store.readHistory(1);
-      if (!history.messages.some(decodeItem)) history = await this.#store.readHistory();
+      let history = await (view ? this.#readForWrite(view) : this.#store.readHistory(1));
+      if (!view && !history.messages.some(decodeItem)) history = await this.#store.readHistory();
       const offset = history.messages.findLastIndex(decodeItem);
       const message = history.messages[offset];
       if (!message) return undefined;
-      await this.#store.updateHistory(history, history.messages.toSpliced(offset, 1));
+      const position = await this.#store.updateHistory(history, history.messages.toSpliced(offset, 1));
+      view?.recordRemoval(position);
       return decodeItem(message);
     });
   }
 
-  async clearSession(): Promise<void> {
-    await this.#runInOrder(() => this.#client.delete(this.#sessionId));
+  /** Deletes the session. Only the run that has deleted it can create it again. */
+  async clearSession(runContext?: RunContext): Promise<void> {
+    const view = this.#findCallerView(runContext);
+    await this.#runWrite(view, async () => {
+      await this.#client.delete(this.#sessionId, { expectedVersion: view?.version });
+      view?.recordRemoval({ version: 0, firstIndex: 0, nextIndex: 0 });
+    });
   }
 
   /** Replaces the whole history. A reader sees either the previous items or `items`. */
   async replaceItems(items: AgentInputItem[], options: ReplaceOptions = {}): Promise<void> {
     validateOptions(options, replaceSchema);
     const [messages, { expectedVersion }] = [encodeItems(items), options];
-    await this.#runInOrder(() => this.#store.writeMessages(messages, { kind: "replace", expectedVersion }));
+    const view = this.#findCallerView();
+    const replaceMessages = async () => {
+      const mode = { kind: "replace", expectedVersion: expectedVersion ?? view?.version } as const;
+      if (view && view.version !== mode.expectedVersion) await this.#readForWrite(view);
+      const position = await this.#store.writeMessages(messages, mode);
+      view?.recordRemoval(position);
+    };
+    await (expectedVersion === undefined ? this.#runWrite(view, replaceMessages) : this.#runInOrder(replaceMessages));
   }
 
   /**
@@ -217,32 +247,41 @@ export class QcommitSession
     const mutations = encodedMutations.map(
       (json) => decodeItem(Buffer.from(json)) as unknown as SessionHistoryMutation,
     );
-    await this.#updateMessages((messages) => mutateMessages(messages, mutations));
+    await this.#updateMessages((messages) => mutateMessages(messages, mutations), this.#findCallerView());
   }
 
   /** Applies a transaction once for its `operationId`, which the session stores until it is cleared or replaced. */
   async applyHistoryTransaction(args: SessionHistoryTransactionArgs, runContext?: RunContext): Promise<void> {
     const transaction = encodeTransaction(args);
     const items = transaction.replacement.flatMap((json) => decodeItem(Buffer.from(json)) ?? []);
-    const view = runContext && this.#runs.findView(runContext, items);
+    const view = this.#findCallerView(runContext);
     await this.#updateMessages((messages) => applyTransaction(messages, transaction), view);
-    if (view) this.#runs.recordItems(runContext, view, items);
+    if (runContext && view) this.#runs.recordItems(runContext, view, items);
   }
 
-  /** It reads the history only after another writer has changed the session. */
-  #appendForRun(view: RunView, messages: Message[]): Promise<void> {
+  /** Returns the view of the run that calls, either through an override of `getItems` or `addItems`, or by `runContext`. */
+  #findCallerView(runContext?: RunContext): RunView | undefined {
+    const call = runnerCalls.getStore();
+    return call?.session === this ? call.view : runContext && this.#runs.findView(runContext);
+  }
+
+  /** With `view`, `write` is a compare-and-swap on its version. The history is read only after a conflict. */
+  #runWrite(view: RunView | undefined, write: () => Promise<void>): Promise<void> {
+    if (!view) return this.#runInOrder(write);
     let attemptCount = 0;
     return this.#runUpdate(async () => {
       if (attemptCount++ > 0) await this.#readForWrite(view);
-      view.recordPosition(await this.#store.writeMessages(messages, { kind: "append", expectedVersion: view.version }));
+      await write();
     });
   }
 
   #updateMessages(update: (messages: Buffer[]) => Message[], view?: RunView): Promise<void> {
     return this.#runUpdate(async () => {
       const history = await this.#readForWrite(view);
-      const position = await this.#store.updateHistory(history, update(history.messages));
-      view?.recordPosition(position);
+      const messages = update(history.messages);
+      const position = await this.#store.updateHistory(history, messages);
+      if (history.messages.every((message, index) => message === messages[index])) view?.recordPosition(position);
+      else view?.recordRemoval(position);
     });
   }
 

@@ -109,7 +109,7 @@ async function recordConversation(seed: number, openSession: SessionFactory): Pr
     let result = await runAgent(`question ${turnIndex}`);
     // Some approvals are never decided.
     while (result?.interruptions.length && random.drawInteger(8) > 0) {
-      const mode = random.drawElement(["live", "merge", "replace", "another process"]);
+      const mode = random.drawElement(["live", "merge", "replace"]);
       const options = { contextStrategy: mode === "replace" ? mode : ("merge" as const) };
       const state =
         mode === "live"
@@ -121,7 +121,7 @@ async function recordConversation(seed: number, openSession: SessionFactory): Pr
       for (const call of state.getInterruptions().slice(0, 1 + random.drawInteger(2))) {
         state[random.drawElement(["approve", "reject"])](call);
       }
-      result = await runAgent(state, mode === "another process" ? result.runContext : undefined);
+      result = await runAgent(state, mode === "live" ? undefined : result.runContext);
     }
     const method = random.drawElement(["popItem", "clearSession", "getItems", "getItems", "getItems"]);
     events.push(await (await openSession(sessionRandom))[method]());

@@ -6,6 +6,7 @@ import {
   type AgentInputItem,
   type AgentOutputItem,
   hostedMcpTool,
+  MemorySession,
   type Model,
   RunContext,
   Runner,
@@ -135,7 +136,7 @@ async function runWithApproval(sessionId: string, options: ApprovalOptions) {
       if (alwaysReject) state.reject(interruption, { alwaysReject });
       else state.approve(interruption);
     }
-    const resumeToken = options.newClient === "with token" ? session.getResumeToken(result.runContext) : undefined;
+    const resumeToken = options.newClient === "without token" ? undefined : session.getResumeToken(result.runContext);
     session = new QcommitSession(options.newClient ? await cluster.connect() : cluster.client, sessionId, {
       resumeToken,
     });
@@ -372,7 +373,10 @@ test("does not attribute a compaction to a run that compacted and paused meanwhi
 
 test("refuses the summary of a run whose pending call the runner did not store", async () => {
   const { session } = await createSessions();
-  const run = runWithApproval(await session.getSessionId(), { outputs: [[createCall("pay"), otherSummary]] });
+  const run = runWithApproval(await session.getSessionId(), {
+    outputs: [[createCall("pay"), otherSummary]],
+    newClient: "without token",
+  });
   await expect(run).rejects.toThrow("resumeToken");
   const result = expect.objectContaining({ type: "function_call_result" }) as unknown;
   expect(await session.getItems()).toEqual([otherSummary, result]);
@@ -599,9 +603,103 @@ test.each([true, false])(
     const paused = await runner.run(agent, "second question", { session, context });
     const [state, items] = [await RunState.fromString(agent, paused.state.toString()), await session.getItems()];
     for (const interruption of state.getInterruptions()) state.reject(interruption);
-    const run = runner.run(agent, state, { session });
+    const resumeToken = sharesContext ? undefined : session.getResumeToken(paused.runContext);
+    const resumedSession = new QcommitSession(cluster.client, await session.getSessionId(), { resumeToken });
+    const run = runner.run(agent, state, { session: resumedSession });
     if (sharesContext) await expect(run).rejects.toThrow("Pass a new RunContext");
     else await run;
     expect(await session.getItems()).toEqual(sharesContext ? items : [summary, reply]);
   },
 );
+
+describe.each(["addItems", "getItems"])("a subclass that trims the history in %s", (overriddenMethod) => {
+  const cases = ["clearSession", "popItem", "replaceItems"].flatMap((method) =>
+    [overriddenMethod === "getItems" ? 0 : 2, 3].map((keptCount) => ({ method, keptCount })),
+  );
+
+  test.each(cases)("behaves like MemorySession: %o", async ({ method, keptCount }) => {
+    async function recordHistories(session: MemorySession | QcommitSession) {
+      const [getItems, addItems] = [session.getItems.bind(session), session.addItems.bind(session)];
+      async function trimHistory() {
+        const items = await getItems();
+        if (items.length <= keptCount) return;
+        const keptItems = items.slice(items.length - keptCount);
+        if (method === "replaceItems" && "replaceItems" in session) return session.replaceItems(keptItems);
+        if (method === "popItem") while (await session.popItem());
+        else await session.clearSession();
+        await addItems(keptItems);
+      }
+      let readCount = 0;
+      session.getItems = async () => {
+        if (overriddenMethod === "getItems" && readCount++ === 0) await trimHistory();
+        return getItems();
+      };
+      if (overriddenMethod === "addItems")
+        session.addItems = (items: AgentInputItem[]) => addItems(items).then(trimHistory);
+      const histories: AgentInputItem[][] = [];
+      for (const prefix of [[], [], [], [summary]]) {
+        const call = { ...createCall("pay"), callId: `call-${histories.length}` };
+        const agent = createAgent([[call], [...prefix, assistantMessage("reply")]], approvalTools);
+        const { state } = await runner.run(agent, "question", { session });
+        for (const interruption of state.getInterruptions()) state.reject(interruption);
+        await runner.run(agent, state, { session });
+        histories.push(await getItems());
+        readCount = 0;
+      }
+      return histories;
+    }
+    const expected = await recordHistories(new MemorySession());
+    expect(await recordHistories(new QcommitSession(cluster.client, randomUUID()))).toEqual(expected);
+  });
+});
+
+test.each(["addItems", "clearSession"])("a run's own deletion does not hide another writer's %s", async (method) => {
+  const [{ session, otherSession }, context] = [await createSessions(), new RunContext()];
+  const { ownership } = await session.getItemsWithCompactionOwnership(context);
+  await otherSession.addItems([user("cancel")]);
+  const items = await session.getItems();
+  if (method === "clearSession") await otherSession.clearSession();
+  const rewriteHistory = async () => {
+    await session.clearSession(context);
+    await session.addItemsWithCompactionOwnership(items, ownership, context);
+    await session.replaceHistoryWithCompaction([summary], context);
+  };
+  await expect(rewriteHistory()).rejects.toThrow(HistoryChangedError);
+  expect(await session.getItems()).toEqual(method === "clearSession" ? [] : items);
+});
+
+test.each([false, true])("keeps the token of a resumption that stores nothing, with deletion %s", async (deletes) => {
+  let { session } = await createSessions();
+  const sessionId = await session.getSessionId();
+  const agent = createAgent([[createCall("pay")], [summary, assistantMessage("reply")]], approvalTools);
+  let result = await runner.run(agent, "question", { session });
+  const resumeRun = async (approves: boolean) => {
+    const state = await RunState.fromString<undefined, typeof agent>(agent, result.state.toString());
+    if (approves) for (const interruption of state.getInterruptions()) state.approve(interruption);
+    const resumeToken = session.getResumeToken(result.runContext);
+    session = new QcommitSession(await cluster.connect(), sessionId, { resumeToken });
+    result = await runner.run(agent, state, { session });
+  };
+  await resumeRun(false);
+  if (deletes) {
+    await cluster.client.delete(sessionId);
+    await expect(resumeRun(true)).rejects.toThrow("was deleted after the run's read");
+  } else {
+    await resumeRun(true);
+    expect(session.getResumeToken(result.runContext)).toBeUndefined();
+  }
+  expect(await session.getItems()).toEqual(deletes ? [] : [summary, reply]);
+});
+
+test.each([false, true])("an old state does not pass for a later pause, with alwaysReject %s", async (alwaysReject) => {
+  const { session } = await createSessions();
+  const laterCall = { ...createCall("pay"), ...(alwaysReject && { callId: "later" }) };
+  const agent = createAgent([[createCall("pay")], [laterCall], [summary, assistantMessage("reply")]], approvalTools);
+  const state = await RunState.fromString(agent, (await runner.run(agent, "question", { session })).state.toString());
+  await session.clearSession();
+  await runner.run(agent, "later question", { session });
+  const expected = await session.getItems();
+  for (const interruption of state.getInterruptions()) state.reject(interruption, { alwaysReject });
+  await expect(runner.run(agent, state, { session })).rejects.toThrow("resumeToken");
+  expect(await session.getItems()).toEqual(expected);
+});
