@@ -34,11 +34,15 @@ has stored, is not kept as another writer's item.
 - Two pauses share a `RunContext`, both have a rejection, and one state is serialized and resumed. Either run sends the same requests, so
   the compaction is refused. This was one of the three cases of the known issue `resumed-run-skips-compaction`.
 - A failed run looks like a slow one. So a context that is reused after a failure compacts only if both runs have read the same history.
-- Without a token, an old state with a repeated call ID or a permanent decision can pass for the client's last pause. Refusing that
-  would also refuse an ordinary resumption.
+- A state that resumes in the `RunContext` object of another unfinished run can send the same requests as that run. Refusing them would
+  also refuse a live `RunState` that resumes after a rejection. This is the known issue `foreign-run-context-removes-question`.
 
 ### Wrong guesses
 
+- A deserialized state without a token first continued its client's last pause. An old state with a repeated call ID or a permanent decision
+  then removed the question of a later run. That fallback is deleted, so every serialized run needs its token to compact after all.
+- Only appends updated a run's view. A subclass that trimmed with `clearSession` and `addItems` lost the whole conversation, because its
+  own deletion looked like another writer's. Removals now update the view too.
 - The first check compared the *number* of decided calls. An earlier test showed that a finished run's pause then passed for another's.
 - We expected the hidden items of a large replacement to need a new format. A chain of compare-and-swaps suffices, and is less code. A
   writer that never pauses can starve it.
@@ -60,6 +64,13 @@ Seed 51 then found that such an update was hidden on a slow clock.
 
 We also compared the listings of random threads that 0.4.0 had written, in three runs of 800. The first found a wrong position for an ID
 that two namespaces share. In the second, one copy differed because 0.4.0's `get` contradicted its own `list`. The third had no difference.
+
+### Beside workers of 0.4.0
+
+New records first kept `formatVersion` 2 without the old order fields, so a 0.4.0 worker continued the abandoned branch of a newest-first copy.
+A new version for all records would end rolling upgrades, and writing `mayBeCopy` again would rely on the old inference, which fails for
+serialized listings. So in both languages only a checkpoint that is stored out of order gets version 3. Records also have `generation` and
+`successorId` again, by which 0.4.0 orders overlapping runs.
 
 ## Tests
 

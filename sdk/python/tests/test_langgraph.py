@@ -255,8 +255,8 @@ def test_deletes_the_threads_of_one_user_by_prefix(saver, blocking_client, prefi
 
 
 def test_refuses_an_unknown_format(saver, blocking_client, prefix):
-    blocking_client.commit(f"{prefix}{THREAD_ID}/log", [b'{"formatVersion":3,"kind":"checkpoint"}'])
-    with pytest.raises(ValueError, match=r"message 0 .* formatVersion 3"):
+    blocking_client.commit(f"{prefix}{THREAD_ID}/log", [b'{"formatVersion":4,"kind":"checkpoint"}'])
+    with pytest.raises(ValueError, match=r"message 0 .* formatVersion 4"):
         saver.put(*create_put_arguments(1))
 
 

@@ -3,7 +3,7 @@ import type { CheckpointMetadata } from "@langchain/langgraph-checkpoint";
 import { findTruncatedChannel, getDeltaChannels, getWrittenChannels } from "./langgraph-deltas.js";
 import type { Dependency } from "./langgraph-guard.js";
 import type { ThreadLog } from "./langgraph-log.js";
-import { createPosition, type Position, type PositionedCheckpoint } from "./langgraph-order.js";
+import { comparePositions, createPosition, type Position, type PositionedCheckpoint } from "./langgraph-order.js";
 import { getEnclosingIds, type ThreadReader } from "./langgraph-reader.js";
 import type { GraphRun } from "./langgraph-run.js";
 
@@ -39,6 +39,13 @@ export function findPosition(log: ThreadLog, child: NewCheckpoint, run: GraphRun
   if (child.belongsToRun || child.updatesStoredState) bounds.push(run?.order.startPosition ?? log.lastPosition);
   else if (child.metadata.source === "update" && parent) bounds.push(log.readPositions.get(parent) ?? []);
   return createPosition(bounds, checkpoint.id);
+}
+
+/** Reports whether a `put` outside a run stores a checkpoint after its child, or after one with a greater position. */
+export function isUnordered(log: ThreadLog, child: NewCheckpoint, position: Position): boolean {
+  const [{ namespace }, checkpointId] = [child, child.checkpoint.id];
+  if (child.belongsToRun || log.getCheckpoint(namespace, checkpointId)) return false;
+  return comparePositions(position, log.lastPosition) < 0 || log.isReferenced({ namespace, checkpointId });
 }
 
 export function hasInheritedValues(log: ThreadLog, { namespace, inheritedVersions }: NewCheckpoint): boolean {

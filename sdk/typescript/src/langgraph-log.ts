@@ -11,6 +11,9 @@ import type { Version1Record } from "./langgraph-version1.js";
 /** Bounds `prunedIds`. A run that continues from a checkpoint beyond this count fails as after a deletion. */
 const maxPrunedIdCount = 1000;
 
+/** Release 0.4.0 takes the order of checkpoints from the log. It refuses this version, which marks another order. */
+export const unorderedFormatVersion = 3;
+
 export interface CheckpointKey {
   namespace: string;
   checkpointId: string;
@@ -25,7 +28,7 @@ export interface ChannelValue {
 }
 
 export interface CheckpointRecord extends OverlapFields {
-  formatVersion: 2;
+  formatVersion: 2 | 3;
   kind: "checkpoint";
   namespace: string;
   checkpointId: string;
@@ -89,6 +92,8 @@ export class ThreadLog implements SessionState {
   readonly version1Records: Version1Record[] = [];
   hasVersion1Records = false;
   owner: ThreadOwner | undefined;
+  /** Exceeds the `generation` of every checkpoint. */
+  nextGeneration = 1;
   /** `lastPosition` at the last `getTuple` of a checkpoint. An update of that checkpoint follows it. */
   readonly readPositions = new WeakMap<CheckpointRecord, Position>();
   /** The cache of `findTruncatedChannel`. It is replaced when a missing parent is stored. */
@@ -133,7 +138,7 @@ export class ThreadLog implements SessionState {
     if (record.formatVersion === 1 && ["checkpoint", "write"].includes(record.kind)) {
       this.version1Records.push(record);
       this.hasVersion1Records = true;
-    } else if (record.formatVersion !== formatVersion) return false;
+    } else if (record.formatVersion !== formatVersion && record.formatVersion !== unorderedFormatVersion) return false;
     else if (!["chunks", "writes", "checkpoint"].includes(record.kind)) return false;
     else if (record.kind === "chunks") this.chunks.addRecord(record);
     else if (record.kind === "writes") this.#addWrites(record);
@@ -174,10 +179,11 @@ export class ThreadLog implements SessionState {
           values,
           emptyVersions,
         };
-        const { clockId, creationTime } = record;
+        const { generation, clockId, creationTime } = record;
         return {
           formatVersion,
           ...fields,
+          generation,
           clockId,
           creationTime,
           prunedIds: record === checkpoints[0] ? prunedIds : undefined,
@@ -284,6 +290,7 @@ export class ThreadLog implements SessionState {
 
   #addCheckpoint(record: CheckpointRecord, commitTime: number | undefined): void {
     this.#resolveOverlap(record, commitTime);
+    this.nextGeneration = Math.max(this.nextGeneration, (record.generation ?? 0) + 1);
     const { namespace, checkpointId, parentId, follows } = record;
     const key = createKey(namespace, checkpointId);
     if (!this.#checkpoints.has(key) && this.#parentKeys.has(key)) this.truncatedChannels = new WeakMap();

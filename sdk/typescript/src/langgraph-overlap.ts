@@ -7,6 +7,8 @@ import { comparePositions, type Position } from "./langgraph-order.js";
 
 /** The fields of a checkpoint record that order overlapping runs. Times are in milliseconds. */
 export interface OverlapFields {
+  /** Exceeds that of every checkpoint at the run's start. A worker of release 0.4.0 detects overlapping runs by it. */
+  generation?: number;
   /** The checkpoint of another run that was stored earlier, but that this one precedes. */
   successorId?: string;
   /** The latest checkpoint of another run. This one precedes it if that has a later `creationTime`, and else follows it. */
@@ -32,11 +34,13 @@ function parseLocalTime(checkpointId: string): number | undefined {
 export class RunOrder {
   /** The thread's last position at the run's first read. Undefined outside a run. */
   startPosition: Position | undefined;
+  #generation: number | undefined;
   /** An upper bound of the leader's clock less the local one, for the checkpoints created before `localTime`. */
   #clockBound: { offset: number; localTime: number } | undefined;
 
   observeLog(log: ThreadLog): void {
     this.startPosition ??= log.lastPosition;
+    this.#generation ??= log.nextGeneration;
   }
 
   /** Keeps one slow commit from changing the order of a backlog of checkpoints. */
@@ -48,7 +52,7 @@ export class RunOrder {
   }
 
   createFields(log: ThreadLog, key: CheckpointKey, parentId: string | undefined, isAborted: boolean): OverlapFields {
-    const fields: OverlapFields = { clockId };
+    const fields: OverlapFields = { generation: this.#generation ?? log.nextGeneration, clockId };
     const [localTime, bound] = [parseLocalTime(key.checkpointId), this.#clockBound];
     if (localTime !== undefined) {
       fields.age = Math.max(0, Date.now() - localTime);

@@ -25,8 +25,14 @@ import {
   validateWrites,
 } from "./langgraph-arguments.js";
 import { type ChunkEncoder, formatVersion, type SerializedValue } from "./langgraph-chunks.js";
-import { findMissingHistory, findPosition, getDependencies, hasInheritedValues } from "./langgraph-conditions.js";
-import { findEmptyVersions, type ThreadLog, type ThreadRecord } from "./langgraph-log.js";
+import {
+  findMissingHistory,
+  findPosition,
+  getDependencies,
+  hasInheritedValues,
+  isUnordered,
+} from "./langgraph-conditions.js";
+import { findEmptyVersions, type ThreadLog, type ThreadRecord, unorderedFormatVersion } from "./langgraph-log.js";
 import type { PositionedCheckpoint } from "./langgraph-order.js";
 import { RunOrder } from "./langgraph-overlap.js";
 import { ignoreForeignThread } from "./langgraph-owner.js";
@@ -179,13 +185,14 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const encodeRecord = (encoder: ChunkEncoder, log: ThreadLog): ThreadRecord | undefined => {
       attempt.hasInheritedValues = hasInheritedValues(log, child);
       if (!attempt.hasInheritedValues) return undefined;
+      const position = findPosition(log, child, run);
       return {
-        formatVersion,
+        formatVersion: isUnordered(log, child, position) ? unorderedFormatVersion : formatVersion,
         kind: "checkpoint",
         namespace,
         checkpointId,
         parentId,
-        follows: findPosition(log, child, run).slice(0, -1),
+        follows: position.slice(0, -1),
         ...order.createFields(log, key, parentId, config.signal?.aborted ?? false),
         checkpoint: encoder.encodeValue(serializedCheckpoint),
         metadata: encoder.encodeValue(serializedMetadata),

@@ -12,7 +12,8 @@ const cluster = useCluster();
 const config = { configurable: { thread_id: "thread" } };
 
 function createThread(snapshotFrequency: number) {
-  const saver = new QcommitSaver(cluster.client, { prefix: `${randomUUID()}/` });
+  const prefix = `${randomUUID()}/`;
+  const saver = new QcommitSaver(cluster.client, { prefix });
   const createChannel = () =>
     new DeltaChannel<string[], string[]>((state, writes) => [...state, ...writes.flat()], { snapshotFrequency });
   const graph = new StateGraph(Annotation.Root({ texts: createChannel, files: createChannel }))
@@ -22,6 +23,12 @@ function createThread(snapshotFrequency: number) {
   return {
     saver,
     runTurn: (text: string, runConfig: RunnableConfig = config) => graph.invoke({ texts: [text] }, runConfig),
+    /** Returns the distinct values of a field in the stored checkpoint records. */
+    readFields: async (name: string) => {
+      const { messages } = await cluster.client.readAll(`${prefix}thread/log`);
+      const records = messages.map((message) => JSON.parse(String(message)) as Record<string, unknown>);
+      return [...new Set(records.filter(({ kind }) => kind === "checkpoint").map((record) => record[name]))];
+    },
     listTuples: () => collectItems(saver.list(config)),
     readHistory: () => collectItems(graph.getStateHistory(config)),
   };
@@ -141,4 +148,25 @@ test("omits the subgraph's checkpoint of a later replay of an earlier checkpoint
   await source.saver.put(runConfig, { ...emptyCheckpoint(), id: "4" }, metadata, {});
   await copyTuples(target.saver, await source.listTuples());
   for (const { saver } of [source, target]) expect(await findReplayedId(saver, "3")).toBe("2");
+});
+
+test.each(["newest", "oldest"])("only an unordered log has formatVersion 3, with a copy %s first", async (order) => {
+  const [source, target] = [createThread(100), createThread(100)];
+  await source.runTurn("first");
+  const [fork] = await source.listTuples();
+  for (const text of ["abandoned", "edited"]) await source.runTurn(text, fork?.config);
+  const tuples = await source.listTuples();
+  await copyTuples(target.saver, order === "newest" ? tuples : tuples.reverse());
+  expect(await source.readFields("formatVersion")).toEqual([2]);
+  expect(await target.readFields("formatVersion")).toEqual(order === "newest" ? [2, 3] : [2]);
+  expect(await source.readFields("generation")).toEqual([1, 2, 3]);
+  for (const { saver } of [source, target]) await saver.prune(["thread"]);
+  expect(await target.readFields("formatVersion")).toEqual([2]);
+  expect((await source.readFields("generation")).at(-1)).toBe(3);
+});
+
+test("a late parent with a greater ID has formatVersion 3", async () => {
+  const { saver, readFields } = createThread(100);
+  await storeCheckpoints(saver, "12 2");
+  expect(await readFields("formatVersion")).toEqual([2, 3]);
 });

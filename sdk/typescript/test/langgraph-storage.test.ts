@@ -109,8 +109,8 @@ test("stores the writes of a task whose record exceeds a commit", async () => {
 });
 
 test("refuses a record of an unknown format", async () => {
-  await cluster.client.commit("langgraph/newer/log", ['{"formatVersion":3,"kind":"checkpoint"}']);
+  await cluster.client.commit("langgraph/newer/log", ['{"formatVersion":4,"kind":"checkpoint"}']);
   await expect(putValue(new QcommitSaver(cluster.client), "newer", 1, 1)).rejects.toThrow(
-    /message 0 .* formatVersion 3/,
+    /message 0 .* formatVersion 4/,
   );
 });

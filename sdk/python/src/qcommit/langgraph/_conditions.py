@@ -8,8 +8,9 @@ from langgraph.checkpoint.base import ChannelVersions
 
 from ._chunks import Record
 from ._guard import Dependency, ThreadGuard
-from ._log import ThreadLog
+from ._log import UNORDERED_FORMAT_VERSION, ThreadLog
 from ._order import Position, create_position
+from ._overlap import RunClock
 from ._reader import ThreadReader, get_delta_channels, get_enclosing_ids, get_written_channels
 from ._run import GraphRun
 
@@ -27,7 +28,22 @@ class NewCheckpoint:
     # The `FOLLOWS_FIELD` of a copied checkpoint.
     follows: Position
 
-    def find_position(self, log: ThreadLog, run: GraphRun | None, guard: ThreadGuard) -> Position:
+    def create_order_fields(self, log: ThreadLog, run: GraphRun | None, guard: ThreadGuard, clock: RunClock) -> Record:
+        """With `generation`, `successorId` and `formatVersion`, release 0.4.0 reads this order or fails."""
+        position, concurrent = self._find_position(log, run, guard), self._find_concurrent(log, run)
+        fields = clock.create_fields(self.checkpoint_id, concurrent)
+        fields.update(follows=position[:-1], generation=(run and run.generation) or log.next_generation)
+        if "concurrentId" in fields or log.get_checkpoint(self.namespace, self.checkpoint_id):
+            return fields
+        if concurrent and position < log.get_position(concurrent):
+            fields["successorId"] = concurrent["checkpointId"]
+        elif not self.belongs_to_run and (
+            position < log.last_position or log.is_referenced(self.namespace, self.checkpoint_id)
+        ):
+            fields["formatVersion"] = UNORDERED_FORMAT_VERSION
+        return fields
+
+    def _find_position(self, log: ThreadLog, run: GraphRun | None, guard: ThreadGuard) -> Position:
         """A checkpoint follows its parent, and all that its run or update has read. A repeated `put` moves nothing."""
         if stored := log.get_checkpoint(self.namespace, self.checkpoint_id):
             return log.get_position(stored)
@@ -43,7 +59,7 @@ class NewCheckpoint:
             bounds.append(guard.update_bounds.get(parent_key, ()))
         return create_position(max(bounds), self.checkpoint_id)
 
-    def find_concurrent(self, log: ThreadLog, run: GraphRun | None) -> Record | None:
+    def _find_concurrent(self, log: ThreadLog, run: GraphRun | None) -> Record | None:
         """Return the latest checkpoint if another writer has stored it since the start of `run`."""
         latest = log.latest_checkpoints.get(self.namespace)
         if run is None or latest is None or latest["checkpointId"] in (self.parent_id, self.checkpoint_id):

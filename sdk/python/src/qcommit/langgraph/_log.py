@@ -12,10 +12,12 @@ from ._legacy_order import LoggedCheckpoint, decode_positions
 from ._order import CheckpointKey, Position, create_position
 from ._overlap import is_created_before, set_creation_time
 
+# Release 0.4.0 takes the order of checkpoints from the log. It refuses this version, which marks another order.
+UNORDERED_FORMAT_VERSION = 3
 # A run that continues from a pruned checkpoint beyond this count fails as after a deletion.
 _MAX_PRUNED_ID_COUNT = 1000
 # An export computes `prunedIds` again, and its `follows` replaces the other fields.
-_UNEXPORTED_FIELDS = {"concurrentId", "generation", "listedAfter", "mayBeCopy", "prunedIds", "successorId"}
+_UNEXPORTED_FIELDS = {"concurrentId", "listedAfter", "mayBeCopy", "prunedIds", "successorId"}
 
 
 @dataclass(slots=True)
@@ -34,6 +36,8 @@ class ThreadLog:
         self.chunks = ChunkIndex(cipher)
         # The greatest position in any namespace.
         self.last_position: Position = ()
+        # Exceeds the `generation` of every checkpoint.
+        self.next_generation = 1
         # The checkpoint with the greatest position, by namespace.
         self.latest_checkpoints: dict[str, Record] = {}
         # The cache of `ThreadReader.find_truncated_channels`. It is replaced when a missing parent is stored.
@@ -60,7 +64,7 @@ class ThreadLog:
 
     def apply_record(self, record: Record, commit_time: datetime) -> bool:
         """Return False if the `formatVersion` or `kind` of `record` is unknown. Call `finish_batch` afterwards."""
-        if record.get("formatVersion") != FORMAT_VERSION:
+        if record.get("formatVersion") not in (FORMAT_VERSION, UNORDERED_FORMAT_VERSION):
             return False
         self._record_count += 1
         match record.get("kind"):
@@ -94,7 +98,7 @@ class ThreadLog:
         # An earlier SDK takes the order of the checkpoints from the log.
         checkpoints: list[Record] = [
             {name: value for name, value in record.items() if name not in _UNEXPORTED_FIELDS}
-            | {"follows": self.get_position(record)[:-1]}
+            | {"formatVersion": FORMAT_VERSION, "follows": self.get_position(record)[:-1]}
             for record in sorted((entry for entry in records if entry["kind"] == "checkpoint"), key=self.get_position)
         ]
         removed_ids = self._pruned_ids | dict.fromkeys(checkpoint_id for _, checkpoint_id in self._checkpoints)
@@ -182,6 +186,7 @@ class ThreadLog:
         namespace, key = record["namespace"], get_key(record)
         is_missing_parent = key not in self._checkpoints and key in self._parent_keys
         set_creation_time(record, commit_time)
+        self.next_generation = max(self.next_generation, record.get("generation", 0) + 1)
         if key not in self._positions:
             self._positions[key] = (*record.get("follows", ()), record["checkpointId"])
             if "follows" in record and (concurrent := self.get_checkpoint(namespace, record.get("concurrentId", ""))):

@@ -170,8 +170,7 @@ class Operations:
                 namespace,
                 checkpoint["id"],
                 parentId=fields.checkpoint_id,
-                follows=child.find_position(log, run, guard)[:-1],
-                **clock.create_fields(checkpoint["id"], child.find_concurrent(log, run)),
+                **child.create_order_fields(log, run, guard, clock),
                 checkpoint=encoder.encode_value(serialized_checkpoint),
                 metadata=encoder.encode_value(serialized_metadata),
                 values=[

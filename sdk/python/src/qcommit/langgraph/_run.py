@@ -29,6 +29,7 @@ class GraphRun:
         self.refusal_reason: str | None = None
         # The thread's last position at the run's first read. All checkpoints of the run follow it.
         self.start_position: Position | None = None
+        self.generation: int | None = None
         self.clock = RunClock()
         self.has_loaded_root = False
         self._last_seen_keys: list[CheckpointKey] = []
@@ -38,7 +39,7 @@ class GraphRun:
     def observe_log(self, log: ThreadLog) -> None:
         """A lost checkpoint is never replaced, so that it also fails all later writes."""
         if self.start_position is None:
-            self.start_position = log.last_position
+            self.start_position, self.generation = log.last_position, log.next_generation
         if self.find_lost_id(log) is None:
             self._last_seen_keys = log.get_last_keys()
 
