@@ -32,7 +32,8 @@ func (s *GroupSet) ForceMembership(groupID uint64, forced ForcedLog) {
 		g.process()
 	}
 	g := s.groups[groupID]
-	if g == nil || s.host.Err() != nil || len(g.membership.Members) == 0 || g.knownMembership.Index > forced.HighestIndex {
+	if g == nil || s.host.Err() != nil || len(g.membership.Members) == 0 ||
+		g.knownMembership.Index > forced.HighestIndex {
 		return
 	}
 	lastIndex := g.getLogEnd().index

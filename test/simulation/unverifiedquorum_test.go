@@ -111,7 +111,7 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 			runScenario(t, useExclusions, func(s *scenario) {
 				s.waitForInitialSplits()
 				s.selectGroup(0)
-				// Only the last commit can reveal the loss: no transfer adds entries, and C later follows no other group.
+				// Only the last commit can reveal the loss: no transfer adds entries, and C follows no other group.
 				isReturning := false
 				s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
 					frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {

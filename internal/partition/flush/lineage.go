@@ -158,7 +158,8 @@ func (r *Replica) advanceLineage() {
 	r.observePublication()
 	r.dropMatchedManifests()
 	isRequested := s.passedNumber < s.requestedNumber
-	isDue := !r.hasCurrentAnswer() || r.flusher != nil && (isRequested || now-s.lastCheckAt >= timeouts.BucketCheckInterval)
+	isDue := !r.hasCurrentAnswer() ||
+		r.flusher != nil && (isRequested || now-s.lastCheckAt >= timeouts.BucketCheckInterval)
 	if isDue && !s.isChecking && now >= s.retryAt {
 		r.startCheck()
 	}
