@@ -152,7 +152,18 @@ func (b *memoryBackend) Read(ctx context.Context, request *pb.ReadRequest) (resp
 			err = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no session")
 		}
 	})
-	return response, err
+	return copyPage(response), err
+}
+
+// copyPage returns a page that the caller owns, as that of a real backend. It shares the messages.
+func copyPage(page *pb.ReadResponse) *pb.ReadResponse {
+	if page == nil {
+		return nil
+	}
+	return &pb.ReadResponse{
+		Messages: page.Messages, CommitTimes: page.CommitTimes, FirstIndex: page.FirstIndex, NextIndex: page.NextIndex,
+		Version: page.Version, RewriteVersion: page.RewriteVersion,
+	}
 }
 
 func (b *memoryBackend) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {

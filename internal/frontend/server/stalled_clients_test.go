@@ -26,7 +26,7 @@ func (b *pageBackend) Submit(submissions ...backend.Submission) {
 
 func (b *pageBackend) Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error) {
 	b.readCount.Add(1)
-	return b.page, nil
+	return copyPage(b.page), nil
 }
 
 // requireSuccess sends request with another token and with the stalled clients' own. The ordinary stall timeout of
