@@ -68,7 +68,8 @@ func (s *GroupSet) CreateGroup(id uint64, members []*rpb.Member, state []byte) e
 	membership := &rpb.Membership{Index: bootstrapIndex, Members: members}
 	self := findMemberByNode(membership, s.host.NodeID())
 	if self == nil || s.groups[id] != nil {
-		return fmt.Errorf("create group %016x: node %016x is not a member or already has a replica", id, s.host.NodeID())
+		return fmt.Errorf("create group %016x: node %016x is not a member or already has a replica",
+			id, s.host.NodeID())
 	}
 	group := s.loadGroup(s.options.Log.CreateGroup(id, logstore.GroupState{
 		Metadata:  encode(&rpb.ReplicaMetadata{ReplicaId: self.ReplicaId, CreationIndex: bootstrapIndex}),

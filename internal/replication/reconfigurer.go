@@ -129,7 +129,8 @@ func (r *reconfigurer) isLive(member *rpb.Member) bool {
 
 func (r *reconfigurer) isMissing(member *rpb.Member) bool {
 	f := r.followers.byReplicaID[member.ReplicaId]
-	return f != nil && f.missingSince != 0 && f.missingUntil-f.missingSince > timeouts.MissingReplica && r.isLive(member)
+	return f != nil && f.missingSince != 0 && f.missingUntil-f.missingSince > timeouts.MissingReplica &&
+		r.isLive(member)
 }
 
 // countVoters returns the number of voters for which isSelected returns true.

@@ -30,7 +30,8 @@ func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	r.reconcileMembership()
 	f.requireCalls(t, "4 replaces 3")
 
-	// A log of an earlier release can end with four voters. Voter 3 stays while the others would have no current quorum.
+	// A log of an earlier release can end with four voters. Voter 3 stays while the others would have no
+	// current quorum.
 	added.IsLearner = false
 	followers.getFollower(2).isCurrent = false
 	followers.getFollower(4).isCurrent = false
