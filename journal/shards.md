@@ -52,4 +52,4 @@ Locks and assembly:
    One loop's `Submit` would also submit the half-finished iteration of another, so check the records that must be written together, such as a split's.
 9. The metrics of `replication` are registered per `GroupSet`, and need a label or a sum.
 10. The controller, readiness, `Drain` and `CompareHealth` address one loop. They must visit all, and requests need a backend that selects the shard by hash.
-11. Frames and disconnects have typed queues. Submissions, the controller and the completions of background tasks still use `Loop.Post`.
+11. Frames, disconnects and submissions have typed queues. The controller and the completions of background tasks still use `Loop.Post`.

@@ -101,7 +101,7 @@ func Start(config Config) (*Node, error) {
 		func() error { n.verifier.Run(n.ctx); return nil },
 		n.maintainDirectory,
 		n.monitorReadiness,
-		n.monitorImpairments,
+		n.monitorHealth,
 		n.probeStore,
 		n.reportQuarantinedLogs,
 		n.eraseDiskWhenLeaving,

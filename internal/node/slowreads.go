@@ -21,7 +21,7 @@ type slowReadDetector struct {
 	contraryCount int
 }
 
-// checkReadLatency runs once per impairmentCheckInterval. It probes a slow disk, because a node without leaderships
+// checkReadLatency runs once per healthCheckInterval. It probes a slow disk, because a node without leaderships
 // may make no other read.
 func (n *Node) checkReadLatency() {
 	d, isSlow := &n.slowReads, n.reads.TakeMaxReadDuration() > slowReadDuration

@@ -27,10 +27,11 @@ import (
 // Shard holds the partitions of one event loop. It implements backend.Backend, which any task may call. Its other
 // methods run on the event loop unless they say otherwise.
 type Shard struct {
-	manager *Manager
-	node    *replica.Node
-	host    *shard.Loop
-	index   int
+	manager     *Manager
+	node        *replica.Node
+	host        *shard.Loop
+	index       int
+	submissions *shard.Queue[submissionBatch]
 	// partitions is sorted by first hash.
 	partitions []*partition
 
@@ -51,6 +52,7 @@ func (m *Manager) NewShard(host *shard.Loop, tables []*spillindex.Table) *Shard 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s := &Shard{manager: m, node: m.node, host: host, index: len(m.summaries)}
+	s.submissions = shard.NewQueue(host, s.startSubmissions)
 	s.reader = read.NewReader(m.node, host, s, m.pageLoader)
 	s.spiller = spill.NewSpiller(m.node, host, iterateParts(s, func(p *partition) *replica.State { return p.state }),
 		tables)

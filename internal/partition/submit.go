@@ -8,23 +8,31 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
+// submissionBatch holds the arguments of one Submit.
+type submissionBatch struct {
+	submissions []backend.Submission
+	arrivedAt   time.Duration
+}
+
 // Submit implements backend.Backend.
 func (s *Shard) Submit(submissions ...backend.Submission) {
-	arrivedAt := s.node.Runtime.Elapsed()
-	s.host.Post(func() {
-		s.pacer.addSubmissions(s.host.Now(), len(submissions))
-		for _, submission := range submissions {
-			if submission.Read != nil {
-				s.startRead(submission.Read, submission.Sink, arrivedAt)
-			}
-			for index := range submission.Writes {
-				s.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
-			}
-			if submission.Read == nil && len(submission.Writes) == 0 {
-				s.results.Add(submission.Sink, nil, nil)
-			}
+	s.submissions.Push(submissionBatch{submissions, s.node.Runtime.Elapsed()})
+}
+
+func (s *Shard) startSubmissions(batch submissionBatch) {
+	submissions, arrivedAt := batch.submissions, batch.arrivedAt
+	s.pacer.addSubmissions(s.host.Now(), len(submissions))
+	for _, submission := range submissions {
+		if submission.Read != nil {
+			s.startRead(submission.Read, submission.Sink, arrivedAt)
 		}
-	})
+		for index := range submission.Writes {
+			s.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
+		}
+		if submission.Read == nil && len(submission.Writes) == 0 {
+			s.results.Add(submission.Sink, nil, nil)
+		}
+	}
 }
 
 func (s *Shard) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {

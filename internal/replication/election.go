@@ -21,6 +21,8 @@ type election struct {
 	*replicaState
 	host  nodeView
 	group electionGroup
+	// isReady is StateMachine.IsReady.
+	isReady func() bool
 
 	deadline        time.Duration
 	leaderlessSince time.Duration
@@ -41,10 +43,9 @@ type election struct {
 type electionGroup interface {
 	getLogEnd() logEnd
 	mayVote(term uint64, candidate logEnd) bool
-	isReady() bool
 	queryMembers()
 	send(message *raftpb.Message)
-	failOnError(err error) bool
+	failOnError(err error)
 	Wake()
 }
 
@@ -215,7 +216,7 @@ func (e *election) handleTimeout() {
 	// The reports tell a replica that was removed, and let a pending rejoin check pass.
 	e.group.queryMembers()
 	self := findMember(e.membership, e.replicaID)
-	isEligible := e.group.isReady() && !e.host.RefusesLeadership() ||
+	isEligible := e.isReady() && !e.host.RefusesLeadership() ||
 		e.host.Now()-e.leaderlessSince > timeouts.UnreadyCampaignDelay
 	if self != nil && !self.IsLearner && isEligible && e.group.mayVote(e.term+1, e.group.getLogEnd()) {
 		e.group.failOnError(e.node.Campaign())

@@ -14,7 +14,7 @@ import (
 // newFollowerElection returns the election of a replica that has just received a message from the leader 1.
 func newFollowerElection(t *testing.T, replicaID uint64) (*fixture, *election) {
 	f := newFixture(t, replicaID)
-	e := &election{replicaState: &f.replicaState, host: f, group: f}
+	e := &election{replicaState: &f.replicaState, host: f, group: f, isReady: f.isReady}
 	heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(f.term)}
 	if err := f.node.Step(heartbeat); err != nil {
 		t.Fatal(err)

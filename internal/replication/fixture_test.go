@@ -102,7 +102,7 @@ func (f *fixture) mayVote(uint64, logEnd) bool                  { return true }
 func (f *fixture) isReady() bool                                { return true }
 func (f *fixture) query(*peers.Peer)                            {}
 func (f *fixture) queryMembers()                                {}
-func (f *fixture) failOnError(err error) bool                   { return err == nil }
+func (f *fixture) failOnError(error)                            {}
 func (f *fixture) Post(callback func())                         { callback() }
 
 // fixedVerifier is a DiskVerifier, and a store without tombstones.

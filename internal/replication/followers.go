@@ -173,32 +173,3 @@ func (t *followerTracker) queryUnreadyFollowers() {
 		}
 	}
 }
-
-// GetQuorumLevel returns the buffer level of the fullest follower that this leader's quorum needs.
-func (g *Group) GetQuorumLevel() buffer.Level {
-	levels := make([]buffer.Level, 0, 4)
-	for _, member := range g.membership.Members {
-		if member.ReplicaId != g.replicaID && !member.IsLearner {
-			if p := g.host.GetMemberPeer(member); p.IsLive(g.host.Now()) {
-				levels = append(levels, p.BufferLevel)
-			}
-		}
-	}
-	if len(levels) == 0 {
-		return buffer.Level{}
-	}
-	slices.SortFunc(levels, buffer.Level.Compare)
-	return levels[min(len(levels), g.GetVoterCount()/2)-1]
-}
-
-// HasVoterWithFullIndex reports whether another voter that is in contact has reported buffer.Usage.IsIndexFull.
-func (g *Group) HasVoterWithFullIndex() bool {
-	for _, member := range g.membership.Members {
-		if member.ReplicaId != g.replicaID && !member.IsLearner {
-			if p := g.host.GetMemberPeer(member); p.IsIndexFull && p.IsLive(g.host.Now()) {
-				return true
-			}
-		}
-	}
-	return false
-}

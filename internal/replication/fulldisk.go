@@ -36,29 +36,6 @@ func (g *Group) IsBlocked() bool { return g.blockage.isBlocked }
 // canConfirmReads reports whether raft's ReadIndex can complete without a further commit.
 func (g *Group) canConfirmReads() bool { return g.isLeading || g.blockage.hasCommittedEntry }
 
-// inspectFullVoters returns the nodes of the full voters that lack the end of a leader's log, unless the other voters
-// are a quorum. matchSum is the value for blockage.matchSum.
-func (g *Group) inspectFullVoters() (nodeIDs []uint64, matchSum uint64) {
-	lastIndex, availableIDs := g.getLogEnd().index, []uint64{g.replicaID}
-	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		voter := findMember(g.membership, replicaID)
-		if voter == nil || voter.IsLearner || replicaID == g.replicaID {
-			return
-		}
-		matchSum += progress.Match
-		switch p := g.host.GetMemberPeer(voter); {
-		case progress.Match >= lastIndex, p.IsLive(g.host.Now()) && !p.IsFull():
-			availableIDs = append(availableIDs, replicaID)
-		case p.IsLive(g.host.Now()):
-			nodeIDs = append(nodeIDs, voter.NodeId)
-		}
-	})
-	if HasQuorum(g.membership, func(voter *rpb.Member) bool { return slices.Contains(availableIDs, voter.ReplicaId) }) {
-		return nil, matchSum
-	}
-	return nodeIDs, matchSum
-}
-
 // detectBlockage runs on each tick of a leader. After timeouts.Barrier without progress, its requests fail anyway.
 func (g *Group) detectBlockage() {
 	b, lastIndex := &g.blockage, g.getLogEnd().index
@@ -67,7 +44,7 @@ func (g *Group) detectBlockage() {
 		b.stalledSince = 0
 		return
 	}
-	switch fullNodeIDs, matchSum := g.inspectFullVoters(); {
+	switch fullNodeIDs, matchSum := g.inspectFullVoters(lastIndex); {
 	case len(fullNodeIDs) == 0:
 		b.stalledSince = 0
 	case b.stalledSince == 0 || matchSum != b.matchSum:
@@ -105,4 +82,27 @@ func (g *Group) mayStoreMessage(message *raftpb.Message) bool {
 	// Elections and the flushes of other groups need the reserve, so it takes no entries that more must follow.
 	reachesCommitIndex := message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit()
 	return g.options.Log.AdmitEntries(size, reachesCommitIndex || g.machine.GetBufferLimit() == 0)
+}
+
+// inspectFullVoters returns the nodes of the full voters that lack the end of a leader's log, unless the other voters
+// are a quorum. matchSum is the value for blockage.matchSum.
+func (v *memberView) inspectFullVoters(lastIndex uint64) (nodeIDs []uint64, matchSum uint64) {
+	availableIDs := []uint64{v.replicaID}
+	v.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		voter := findMember(v.membership, replicaID)
+		if voter == nil || voter.IsLearner || replicaID == v.replicaID {
+			return
+		}
+		matchSum += progress.Match
+		switch p := v.host.GetMemberPeer(voter); {
+		case progress.Match >= lastIndex, p.IsLive(v.host.Now()) && !p.IsFull():
+			availableIDs = append(availableIDs, replicaID)
+		case p.IsLive(v.host.Now()):
+			nodeIDs = append(nodeIDs, voter.NodeId)
+		}
+	})
+	if HasQuorum(v.membership, func(voter *rpb.Member) bool { return slices.Contains(availableIDs, voter.ReplicaId) }) {
+		return nil, matchSum
+	}
+	return nodeIDs, matchSum
 }

@@ -104,7 +104,7 @@ func (s *GroupSet) loadGroup(log *logstore.Group) *Group {
 	g.memberView = memberView{replicaState: &g.replicaState, host: s.host, clock: s.options.Clock}
 	g.barriers = barriers{replicaState: &g.replicaState, host: s.host, group: g}
 	g.machine = s.application.NewStateMachine(g)
-	g.election = election{replicaState: &g.replicaState, host: s.host, group: g}
+	g.election = election{replicaState: &g.replicaState, host: s.host, group: g, isReady: g.machine.IsReady}
 	g.rejoinCheck = RejoinCheck{replicaState: &g.replicaState, host: s.host, options: &s.options, group: g}
 	g.excluder = excluder{
 		replicaState: &g.replicaState, host: s.host, options: &s.options, group: g, logger: g.logger, log: log,
@@ -112,12 +112,14 @@ func (s *GroupSet) loadGroup(log *logstore.Group) *Group {
 	}
 	g.excluder.resumeExclusion()
 	g.promotions = pendingVoters{replicaState: &g.replicaState, log: log, metadata: g.metadata}
-	g.logLoader = logLoader{replicaState: &g.replicaState, group: g, buffer: g.machine}
+	g.logLoader = logLoader{
+		replicaState: &g.replicaState, host: s.host, group: g, buffer: g.machine, log: log, store: s.options.Log,
+	}
 	g.resetLeaderState()
 	snapshot, err := log.Snapshot()
-	if g.failOnError(err) && !raft.IsEmptySnap(snapshot) {
-		g.restore(snapshot)
-		g.skipReplay()
+	if g.failOnError(err); err == nil && !raft.IsEmptySnap(snapshot) {
+		g.failOnError(g.restore(snapshot))
+		g.failOnError(g.skipReplay())
 	}
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: g.replicaID, Storage: logstore.MemoryStorage{Group: log}, Applied: g.appliedIndex,
@@ -138,25 +140,25 @@ func (g *Group) resetLeaderState() {
 	g.endBlockage()
 	g.handoverTickCount = 0
 	g.followers = followerTracker{replicaState: &g.replicaState, host: g.host, group: g, buffer: g.machine}
-	g.reconfigurer = reconfigurer{replicaState: &g.replicaState, host: g.host, group: g, followers: &g.followers}
+	g.reconfigurer = reconfigurer{
+		replicaState: &g.replicaState, host: g.host, group: g, followers: &g.followers, isReady: g.machine.IsReady,
+		proposer: membershipProposer{&g.replicaState, g.proposeConfChange},
+	}
 }
 
 func (g *Group) isRunning() bool { return !g.isClosed && g.host.Err() == nil }
 
-func (g *Group) isReady() bool { return g.machine.IsReady() }
-
-// failOnError stops the host if err is not nil, and reports whether it is nil.
-func (g *Group) failOnError(err error) bool {
+// failOnError stops the host if err is not nil. Only the first error counts.
+func (g *Group) failOnError(err error) {
 	if err != nil {
 		g.host.Fail(fmt.Errorf("group %016x: %w", g.id, err))
 	}
-	return err == nil
 }
 
-func (g *Group) restore(snapshot *raftpb.Snapshot) {
+func (g *Group) restore(snapshot *raftpb.Snapshot) error {
 	checkpoint, err := decodeCheckpoint(snapshot.GetData())
-	if !g.failOnError(err) {
-		return
+	if err != nil {
+		return err
 	}
 	g.setMembership(checkpoint.Membership)
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
@@ -165,7 +167,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 		firstEntries: checkpoint.UnverifiedQuorumStarts, appliedTerm: snapshot.GetMetadata().GetTerm(),
 	}
 	g.splits = splits{entries: checkpoint.Splits}
-	g.failOnError(g.machine.Restore(g.checkpointIndex, checkpoint.State))
+	return g.machine.Restore(g.checkpointIndex, checkpoint.State)
 }
 
 func (g *Group) close() {
@@ -218,7 +220,7 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 // state must give the current state.
 func (g *Group) Checkpoint(index uint64, state []byte) {
 	term, err := g.log.Term(index)
-	if g.failOnError(err) {
+	if g.failOnError(err); err == nil {
 		g.checkpointIndex, g.checkpointState = index, state
 		g.log.Checkpoint(encodeCheckpoint(index, term, &rpb.Checkpoint{
 			Membership: g.membership, State: state, UnverifiedQuorumStarts: g.unverifiedQuorumStarts.firstEntries,
@@ -243,7 +245,9 @@ func (g *Group) tick() {
 	g.commitKnownMembership()
 	g.tickRejoinCheck()
 	g.excluder.tick()
-	g.recordCommitIndex()
+	if g.unverifiedQuorumStarts.takeDueCommitRecord(g.host.Now(), g.options.Log) {
+		g.log.RecordCommitIndex()
+	}
 	g.barriers.tick(g.host.Now())
 	if g.state == raft.StateLeader {
 		g.handoverTickCount = max(0, g.handoverTickCount-1)
@@ -262,7 +266,7 @@ func (g *Group) step(p *peers.Peer, wire *rpb.RaftMessage) {
 		g.logger.Warn("dropped a Raft message", "peer", p.Address, "error", err)
 		return
 	}
-	if !g.passSuspensionCheck() {
+	if !g.suspension.passCheck(g.host, g.options.Verifier.GetState(g.host.Now()), g.id, g.knownMembership) {
 		return
 	}
 	if g.rejoinCheck.IsPending() {
@@ -277,7 +281,8 @@ func (g *Group) step(p *peers.Peer, wire *rpb.RaftMessage) {
 		g.excluder.noteContact(p, true)
 		return
 	}
-	if !g.checkCommittedEntries(message) {
+	if err := g.checkCommittedEntries(message); err != nil {
+		g.failOnError(err)
 		return
 	}
 	g.election.contacts.record(wire.From, p)
@@ -322,13 +327,13 @@ func (g *Group) step(p *peers.Peer, wire *rpb.RaftMessage) {
 }
 
 // skipReplay needs no membership from the skipped entries, because the checkpoint has the newest applied one.
-func (g *Group) skipReplay() {
-	if g.host.Err() != nil {
-		return
+func (g *Group) skipReplay() error {
+	if err := g.host.Err(); err != nil {
+		return err
 	}
 	index, err := g.machine.SkipReplay()
-	if !g.failOnError(err) || index == 0 || index == g.appliedIndex {
-		return
+	if err != nil || index == 0 || index == g.appliedIndex {
+		return err
 	}
 	for _, entry := range g.log.ListTermStarts(index) {
 		g.unverifiedQuorumStarts.recordAppliedEntry(entry)
@@ -336,6 +341,7 @@ func (g *Group) skipReplay() {
 	g.logger.Info("skipped the replay of the backlog", "entry_count", index-g.appliedIndex)
 	g.appliedIndex = index
 	g.log.SetApplied(index, false)
+	return nil
 }
 
 func (g *Group) getLogEnd() logEnd {

@@ -14,6 +14,9 @@ type logLoader struct {
 	*replicaState
 	group  loaderGroup
 	buffer EntryBuffer
+	host   nodeView
+	log    *logstore.Group
+	store  *logstore.Store
 
 	applies messageQueue
 	// appends holds the nonempty queues, by the replica ID of the recipient.
@@ -24,7 +27,8 @@ type logLoader struct {
 
 // loaderGroup is what a logLoader uses of its Group.
 type loaderGroup interface {
-	startLoad(queue *messageQueue, entries []*raftpb.Entry, callback func(loaded []*raftpb.Entry))
+	failOnError(err error)
+	Wake()
 	applyEntries(message *raftpb.Message) bool
 	sendLoaded(message *raftpb.Message)
 	isRunning() bool
@@ -57,7 +61,7 @@ func (l *logLoader) applyLoadedEntries() {
 		message := queue.messages[0]
 		isOvertaken := message.Entries[len(message.Entries)-1].GetIndex() <= l.appliedIndex
 		if !isOvertaken && logstore.NeedsLoad(message.Entries) {
-			l.group.startLoad(queue, message.Entries, func(loaded []*raftpb.Entry) {
+			l.startLoad(queue, message.Entries, func(loaded []*raftpb.Entry) {
 				if loaded != nil {
 					message.Entries = loaded
 				}
@@ -101,7 +105,7 @@ func (l *logLoader) sendLoadedAppends(replicaID uint64) {
 		case !logstore.NeedsLoad(message.Entries):
 			l.group.sendLoaded(message)
 		default:
-			l.group.startLoad(queue, message.Entries, func(loaded []*raftpb.Entry) {
+			l.startLoad(queue, message.Entries, func(loaded []*raftpb.Entry) {
 				message.Entries = loaded
 				if loaded == nil {
 					queue.removeFirstMessage()
@@ -115,16 +119,16 @@ func (l *logLoader) sendLoadedAppends(replicaID uint64) {
 }
 
 // startLoad pauses queue until it passes the result of logstore.Group.StartLoad to callback.
-func (g *Group) startLoad(queue *messageQueue, entries []*raftpb.Entry, callback func(loaded []*raftpb.Entry)) {
+func (l *logLoader) startLoad(queue *messageQueue, entries []*raftpb.Entry, callback func(loaded []*raftpb.Entry)) {
 	queue.isLoading = true
 	// raft hands out a message before the append of its newest entries to the log.
-	g.host.Post(func() {
-		g.log.StartLoad(entries, func(loaded []*raftpb.Entry) {
-			g.host.Post(func() {
+	l.host.Post(func() {
+		l.log.StartLoad(entries, func(loaded []*raftpb.Entry) {
+			l.host.Post(func() {
 				queue.isLoading = false
-				if !g.isClosed && g.failOnError(g.options.Log.GetFailure()) {
+				if l.group.failOnError(l.store.GetFailure()); l.group.isRunning() {
 					callback(loaded)
-					g.Wake()
+					l.group.Wake()
 				}
 			})
 		})

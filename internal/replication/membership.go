@@ -45,10 +45,6 @@ func HasQuorum(membership *rpb.Membership, isSelected func(*rpb.Member) bool) bo
 		hasMajorityWithout(membership.GetOutgoingReplicaId())
 }
 
-// HasSurplusVoter reports whether a move has yet to remove the replaced voter. A Split must wait for that: the
-// voter can be removed before it applies the entry, and the child would then count a replica that never exists.
-func (g *Group) HasSurplusVoter() bool { return g.GetVoterCount() > len(g.target.Nodes) }
-
 // HasPendingMembership reports whether this leader has proposed a change that is not applied yet.
 func (g *Group) HasPendingMembership() bool { return g.reconfigurer.hasPendingChange() }
 
@@ -94,18 +90,18 @@ func (g *Group) tryRemove(index uint64) bool {
 	return true
 }
 
-func (g *Group) applyMembership(entry *raftpb.Entry) {
+func (g *Group) applyMembership(entry *raftpb.Entry) error {
 	if entry.GetIndex() <= g.membership.Index {
-		return
+		return nil
 	}
 	change, membership, err := decodeMembershipChange(entry)
-	if !g.failOnError(err) {
-		return
+	if err != nil {
+		return err
 	}
 	membership.LostNodeIds = g.membership.LostNodeIds
 	g.set.ObserveMembership(g.id, membership)
 	if g.isClosed {
-		return
+		return nil
 	}
 	g.node.ApplyConfChange(change)
 	g.setMembership(membership)
@@ -113,4 +109,5 @@ func (g *Group) applyMembership(entry *raftpb.Entry) {
 	// raft refuses a snapshot that does not name its recipient.
 	g.Checkpoint(g.checkpointIndex, g.checkpointState)
 	g.BroadcastCommitIndex()
+	return nil
 }

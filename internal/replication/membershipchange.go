@@ -28,34 +28,6 @@ func changeMember(members []*rpb.Member, changeType raftpb.ConfChangeType, membe
 	})
 }
 
-// proposeChange changes one member. ConfChangeAddLearnerNode demotes a voter. The only valid change of a joint
-// configuration is the demotion of its outgoing voter, which ends it.
-func (g *Group) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Member) {
-	result := encode(&rpb.Membership{Members: changeMember(g.membership.Members, changeType, member)})
-	var change raftpb.ConfChangeI = &raftpb.ConfChange{
-		Type: &changeType, NodeId: new(member.ReplicaId), Context: result,
-	}
-	if isJoint(g.membership) {
-		change = &raftpb.ConfChangeV2{Context: result}
-	}
-	g.proposeConfChange(change, "type", changeType.String(), "address", member.Address)
-}
-
-// proposeReplacement enters the joint configuration in which the learner incoming replaces the voter outgoing.
-func (g *Group) proposeReplacement(incoming, outgoing *rpb.Member) {
-	g.proposeConfChange(&raftpb.ConfChangeV2{
-		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
-		Changes: []*raftpb.ConfChangeSingle{
-			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(incoming.ReplicaId)},
-			{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(outgoing.ReplicaId)},
-		},
-		Context: encode(&rpb.Membership{
-			Members:           changeMember(g.membership.Members, raftpb.ConfChangeAddNode, incoming),
-			IncomingReplicaId: incoming.ReplicaId, OutgoingReplicaId: outgoing.ReplicaId,
-		}),
-	}, "type", raftpb.ConfChangeAddNode.String(), "address", incoming.Address, "replaced_address", outgoing.Address)
-}
-
 func (g *Group) proposeConfChange(change raftpb.ConfChangeI, logAttributes ...any) {
 	if g.CanPropose() && g.node.ProposeConfChange(change) == nil {
 		g.proposedIndex++
@@ -103,4 +75,38 @@ func buildConfState(membership *rpb.Membership) *raftpb.ConfState {
 func DecodeMembership(entry *raftpb.Entry) (*rpb.Membership, error) {
 	_, membership, err := decodeMembershipChange(entry)
 	return membership, err
+}
+
+// membershipProposer encodes the steps that a reconfigurer chooses.
+type membershipProposer struct {
+	*replicaState
+	proposeConfChange func(change raftpb.ConfChangeI, logAttributes ...any)
+}
+
+// proposeChange changes one member. ConfChangeAddLearnerNode demotes a voter. The only valid change of a joint
+// configuration is the demotion of its outgoing voter, which ends it.
+func (p membershipProposer) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Member) {
+	result := encode(&rpb.Membership{Members: changeMember(p.membership.Members, changeType, member)})
+	var change raftpb.ConfChangeI = &raftpb.ConfChange{
+		Type: &changeType, NodeId: new(member.ReplicaId), Context: result,
+	}
+	if isJoint(p.membership) {
+		change = &raftpb.ConfChangeV2{Context: result}
+	}
+	p.proposeConfChange(change, "type", changeType.String(), "address", member.Address)
+}
+
+// proposeReplacement enters the joint configuration in which the learner incoming replaces the voter outgoing.
+func (p membershipProposer) proposeReplacement(incoming, outgoing *rpb.Member) {
+	p.proposeConfChange(&raftpb.ConfChangeV2{
+		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
+		Changes: []*raftpb.ConfChangeSingle{
+			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(incoming.ReplicaId)},
+			{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(outgoing.ReplicaId)},
+		},
+		Context: encode(&rpb.Membership{
+			Members:           changeMember(p.membership.Members, raftpb.ConfChangeAddNode, incoming),
+			IncomingReplicaId: incoming.ReplicaId, OutgoingReplicaId: outgoing.ReplicaId,
+		}),
+	}, "type", raftpb.ConfChangeAddNode.String(), "address", incoming.Address, "replaced_address", outgoing.Address)
 }

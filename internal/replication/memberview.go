@@ -6,10 +6,11 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// memberView derives the group's time from the last frame of each member's node.
+// memberView derives the group's time and free space from the last frame of each member's node.
 type memberView struct {
 	*replicaState
 	host  nodeView
@@ -73,4 +74,33 @@ func (v *memberView) getVoterTimeRange() (earliest, latest int64, voterCount int
 		}
 	}
 	return min(earliest, latest), latest, voterCount
+}
+
+// GetQuorumLevel returns the buffer level of the fullest follower that this leader's quorum needs.
+func (v *memberView) GetQuorumLevel() buffer.Level {
+	levels := make([]buffer.Level, 0, 4)
+	for _, member := range v.membership.Members {
+		if member.ReplicaId != v.replicaID && !member.IsLearner {
+			if p := v.host.GetMemberPeer(member); p.IsLive(v.host.Now()) {
+				levels = append(levels, p.BufferLevel)
+			}
+		}
+	}
+	if len(levels) == 0 {
+		return buffer.Level{}
+	}
+	slices.SortFunc(levels, buffer.Level.Compare)
+	return levels[min(len(levels), v.GetVoterCount()/2)-1]
+}
+
+// HasVoterWithFullIndex reports whether another voter that is in contact has reported buffer.Usage.IsIndexFull.
+func (v *memberView) HasVoterWithFullIndex() bool {
+	for _, member := range v.membership.Members {
+		if member.ReplicaId != v.replicaID && !member.IsLearner {
+			if p := v.host.GetMemberPeer(member); p.IsIndexFull && p.IsLive(v.host.Now()) {
+				return true
+			}
+		}
+	}
+	return false
 }

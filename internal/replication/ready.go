@@ -143,7 +143,7 @@ func (g *Group) appendToLog(message *raftpb.Message) {
 	}
 	if snapshot := message.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
 		g.log.InstallSnapshot(snapshot, hardState)
-		g.restore(snapshot)
+		g.failOnError(g.restore(snapshot))
 		g.set.metrics.snapshots.Inc()
 		g.logger.Info("installed a snapshot", "index", g.checkpointIndex)
 	}
@@ -187,7 +187,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 		g.appliedIndex = entry.GetIndex()
 		g.unverifiedQuorumStarts.recordAppliedEntry(entry)
 		if entry.GetType() != raftpb.EntryNormal {
-			g.applyMembership(entry)
+			g.failOnError(g.applyMembership(entry))
 		} else if len(entry.GetData()) > 0 {
 			err := g.machine.Apply(entry.GetIndex(), entry.GetData())
 			if errors.Is(err, ErrSplitPending) {

@@ -45,13 +45,16 @@ type reconfigurer struct {
 	*replicaState
 	host      nodeView
 	followers *followerTracker
-	group     interface {
+	proposer  interface {
 		proposeChange(changeType raftpb.ConfChangeType, member *rpb.Member)
 		proposeReplacement(incoming, outgoing *rpb.Member)
+	}
+	group interface {
 		query(p *peers.Peer)
-		isReady() bool
 		Wake()
 	}
+	// isReady is StateMachine.IsReady.
+	isReady func() bool
 
 	// changeIndex is the log index of the last proposed membership change.
 	changeIndex uint64
@@ -160,7 +163,7 @@ func (r *reconfigurer) isServiceable(member *rpb.Member) bool {
 }
 
 func (r *reconfigurer) tryTransferLeadership() bool {
-	isUrgent := r.host.RefusesLeadership() || !r.group.isReady() || r.isApplyStalled()
+	isUrgent := r.host.RefusesLeadership() || !r.isReady() || r.isApplyStalled()
 	isLeaving := !r.isInTarget(r.host.NodeID()) && r.GetVoterCount() > len(r.target.Nodes) ||
 		r.membership.OutgoingReplicaId == r.replicaID
 	if !isUrgent && r.host.Now() < r.transferRetryTime {
@@ -251,7 +254,7 @@ func (r *reconfigurer) isEligibleLeader(member *rpb.Member) bool {
 func (r *reconfigurer) reconcileMembership() {
 	if outgoing := findMember(r.membership, r.membership.OutgoingReplicaId); outgoing != nil {
 		if outgoing.ReplicaId != r.replicaID {
-			r.group.proposeChange(raftpb.ConfChangeAddLearnerNode, outgoing)
+			r.proposer.proposeChange(raftpb.ConfChangeAddLearnerNode, outgoing)
 		}
 		return
 	}
@@ -259,17 +262,17 @@ func (r *reconfigurer) reconcileMembership() {
 		return
 	}
 	if member := r.findRemovableMember(); member != nil {
-		r.group.proposeChange(raftpb.ConfChangeRemoveNode, member)
+		r.proposer.proposeChange(raftpb.ConfChangeRemoveNode, member)
 		return
 	}
 	if member := r.findSurplusVoter(); member != nil {
-		r.group.proposeChange(raftpb.ConfChangeAddLearnerNode, member)
+		r.proposer.proposeChange(raftpb.ConfChangeAddLearnerNode, member)
 		return
 	}
 	for _, node := range r.target.Nodes {
 		member := findMemberByNode(r.membership, node.ID)
 		if member == nil {
-			r.group.proposeChange(raftpb.ConfChangeAddLearnerNode,
+			r.proposer.proposeChange(raftpb.ConfChangeAddLearnerNode,
 				&rpb.Member{ReplicaId: r.host.GenerateID(), NodeId: node.ID, Address: node.Address})
 			return
 		}
@@ -332,11 +335,11 @@ func (r *reconfigurer) hasCurrentQuorumWithout(voter *rpb.Member) bool {
 func (r *reconfigurer) tryPromote(learner *rpb.Member) bool {
 	switch outgoing := r.findOutgoingVoter(); {
 	case r.GetVoterCount() < len(r.target.Nodes):
-		r.group.proposeChange(raftpb.ConfChangeAddNode, learner)
+		r.proposer.proposeChange(raftpb.ConfChangeAddNode, learner)
 	case outgoing == nil || r.hasSilentVoterExcept(outgoing):
 		return false
 	default:
-		r.group.proposeReplacement(learner, outgoing)
+		r.proposer.proposeReplacement(learner, outgoing)
 	}
 	return true
 }

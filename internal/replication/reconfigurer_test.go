@@ -16,7 +16,7 @@ func (f *fixture) proposeReplacement(incoming, outgoing *rpb.Member) {
 
 func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	f, followers := newLeaderTracker(t)
-	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	r := f.newReconfigurer(followers)
 	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
 	r.reconcileMembership()
 	f.requireCalls(t, "ConfChangeAddLearnerNode 4")
@@ -53,7 +53,7 @@ func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 
 func TestLearnerReplacesDeadVoterBeforeHealthyOne(t *testing.T) {
 	f, followers := newLeaderTracker(t)
-	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	r := f.newReconfigurer(followers)
 	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
 	f.addMember(4).IsLearner = true
 	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
@@ -69,7 +69,7 @@ func TestLearnerReplacesDeadVoterBeforeHealthyOne(t *testing.T) {
 
 func TestVoterIsMissingOnlyAfterRepeatedReports(t *testing.T) {
 	f, followers := newLeaderTracker(t)
-	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	r := f.newReconfigurer(followers)
 	f.state, f.target.Nodes = raft.StateLeader, []TargetNode{{ID: 1}, {ID: 2}, {ID: 3}}
 	r.recordFollowerReport(f.peers[3], &rpb.ReplicaReport{})
 	f.now += 2 * timeouts.MissingReplica
@@ -89,7 +89,7 @@ func TestVoterIsMissingOnlyAfterRepeatedReports(t *testing.T) {
 
 func TestTransferWaitsUntilVoterKnowsTheMembership(t *testing.T) {
 	f, followers := newLeaderTracker(t)
-	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	r := f.newReconfigurer(followers)
 	f.state = raft.StateLeader
 	beforeAddition := f.membership.CloneVT()
 	f.addMember(4).IsLearner = true
@@ -108,7 +108,7 @@ func TestTransferWaitsUntilVoterKnowsTheMembership(t *testing.T) {
 // The outgoing voter 3 can reconnect and commit its own demotion. The voters 1 and 2 must then be a quorum.
 func TestSilentVoterIsReplacedOnlyWhileOtherVotersRespond(t *testing.T) {
 	f, followers := newLeaderTracker(t)
-	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	r := f.newReconfigurer(followers)
 	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
 	f.addMember(4).IsLearner = true
 	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
@@ -120,4 +120,10 @@ func TestSilentVoterIsReplacedOnlyWhileOtherVotersRespond(t *testing.T) {
 	f.peers[2].IsConnected, followers.getFollower(2).isCurrent = true, true
 	r.reconcileMembership()
 	f.requireCalls(t, "4 replaces 3")
+}
+
+func (f *fixture) newReconfigurer(followers *followerTracker) *reconfigurer {
+	return &reconfigurer{
+		replicaState: &f.replicaState, host: f, group: f, proposer: f, followers: followers, isReady: f.isReady,
+	}
 }

@@ -91,3 +91,7 @@ func (s *replicaState) isInTarget(nodeID uint64) bool {
 	return len(s.target.Nodes) == 0 ||
 		slices.ContainsFunc(s.target.Nodes, func(node TargetNode) bool { return node.ID == nodeID })
 }
+
+// HasSurplusVoter reports whether a move has yet to remove the replaced voter. A Split must wait for that: the
+// voter can be removed before it applies the entry, and the child would then count a replica that never exists.
+func (s *replicaState) HasSurplusVoter() bool { return s.GetVoterCount() > len(s.target.Nodes) }

@@ -37,14 +37,15 @@ func (g *Group) splitBeforeSnapshot(snapshot *raftpb.Snapshot) bool {
 	return g.splits.committedIndex > g.appliedIndex
 }
 
-func (g *Group) recordSplit(index uint64) {
-	term, err := g.log.Term(index)
-	isRecorded := slices.ContainsFunc(g.splits.entries, func(entry *rpb.EntryPosition) bool {
+func (s *splits) recordSplit(log *logstore.Group, index uint64) error {
+	term, err := log.Term(index)
+	isRecorded := slices.ContainsFunc(s.entries, func(entry *rpb.EntryPosition) bool {
 		return entry.Index == index
 	})
-	if g.failOnError(err) && !isRecorded {
-		g.splits.entries = append(g.splits.entries, &rpb.EntryPosition{Term: term, Index: index})
+	if err == nil && !isRecorded {
+		s.entries = append(s.entries, &rpb.EntryPosition{Term: term, Index: index})
 	}
+	return err
 }
 
 // maySplit reports whether a local replica can still create the group childID.
@@ -65,7 +66,8 @@ func (g *Group) PrepareSplit(startIndex, index uint64) error {
 		g.logLoader.splitEntries = entries
 		return err
 	}
-	g.startLoad(&g.logLoader.applies, entries, func(loaded []*raftpb.Entry) { g.logLoader.splitEntries = loaded })
+	loader := &g.logLoader
+	loader.startLoad(&loader.applies, entries, func(loaded []*raftpb.Entry) { loader.splitEntries = loaded })
 	return ErrSplitPending
 }
 
@@ -74,7 +76,7 @@ func (g *Group) PrepareSplit(startIndex, index uint64) error {
 // valid arguments for Checkpoint. PrepareSplit must have returned nil.
 func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex uint64, state []byte) {
 	membership := &rpb.Membership{Index: index, Members: members}
-	g.recordSplit(index)
+	g.failOnError(g.splits.recordSplit(g.log, index))
 	if index <= g.metadata.SplitIndex {
 		return
 	}
@@ -82,7 +84,8 @@ func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex u
 	g.logLoader.splitEntries = nil
 	if findMember(membership, g.replicaID) != nil && g.set.groups[childID] == nil {
 		startTerm, err := g.log.Term(startIndex)
-		if !g.failOnError(err) {
+		if err != nil {
+			g.failOnError(err)
 			return
 		}
 		child := g.set.loadGroup(g.options.Log.CreateGroup(childID, logstore.GroupState{

@@ -61,7 +61,7 @@ func (g *Group) GetStatus() GroupStatus {
 		}
 	}
 	if g.IsBlocked() {
-		status.FullNodeIDs, _ = g.inspectFullVoters()
+		status.FullNodeIDs, _ = g.inspectFullVoters(status.LastIndex)
 	}
 	return status
 }

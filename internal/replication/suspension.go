@@ -42,21 +42,20 @@ func (a *suspensionAnswers) areSufficient(otherMembers []*rpb.Member) bool {
 	return hasAllAnswers
 }
 
-// passSuspensionCheck reports whether the replica may process a Raft message, and otherwise queries the other members.
-func (g *Group) passSuspensionCheck() bool {
-	state := g.options.Verifier.GetState(g.host.Now())
+// passCheck reports whether the replica may process a Raft message, and otherwise queries the other members.
+func (a *suspensionAnswers) passCheck(host Host, state DiskState, groupID uint64, membership *rpb.Membership) bool {
 	if state.IsBlocked || !state.HasUnverifiedSuspension {
 		return !state.IsBlocked
 	}
-	otherMembers := slices.DeleteFunc(slices.Clone(g.knownMembership.GetMembers()), func(member *rpb.Member) bool {
-		return member.NodeId == g.host.NodeID()
+	otherMembers := slices.DeleteFunc(slices.Clone(membership.GetMembers()), func(member *rpb.Member) bool {
+		return member.NodeId == host.NodeID()
 	})
-	if g.suspension.updateRound(state); g.suspension.areSufficient(otherMembers) {
+	if a.updateRound(state); a.areSufficient(otherMembers) {
 		return true
 	}
 	for _, member := range otherMembers {
-		frame := g.host.GetFrame(g.host.GetMemberPeer(member), true)
-		frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: g.id, Round: g.suspension.round})
+		frame := host.GetFrame(host.GetMemberPeer(member), true)
+		frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: groupID, Round: a.round})
 	}
 	return false
 }

@@ -18,15 +18,16 @@ func (frameDiscarder) GetFrame(*peers.Peer, bool) *rpb.Frame { return &rpb.Frame
 
 func TestSuspendedVotersNeedTheAnswerOfTheirLearner(t *testing.T) {
 	verifier := fixedVerifier{state: DiskState{HasUnverifiedSuspension: true, SuspensionCount: 1}}
-	g := &Group{host: frameDiscarder{}, options: &Options{Verifier: verifier}}
+	g := &Group{}
 	g.knownMembership = &rpb.Membership{
 		Members: []*rpb.Member{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}, {NodeId: 4, IsLearner: true}},
 	}
 	g.suspension.updateRound(verifier.state)
 	for _, member := range g.knownMembership.Members[1:] {
 		g.suspension.addReport(member.NodeId, &rpb.ReplicaReport{Round: &g.suspension.round})
-		if hasPassed := g.passSuspensionCheck(); hasPassed != member.IsLearner {
-			t.Errorf("passSuspensionCheck = %t after the answer of node %d", hasPassed, member.NodeId)
+		hasPassed := g.suspension.passCheck(frameDiscarder{}, verifier.state, 0, g.knownMembership)
+		if hasPassed != member.IsLearner {
+			t.Errorf("passCheck = %t after the answer of node %d", hasPassed, member.NodeId)
 		}
 	}
 }

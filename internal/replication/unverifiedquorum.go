@@ -10,6 +10,7 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
 // An unverified quorum consists of restarted voters, and continues without a report from the last voter. No running
@@ -47,14 +48,14 @@ func (c *unverifiedQuorumStarts) recordAppliedEntry(entry *raftpb.Entry) {
 	c.appliedTerm = term
 }
 
-// recordCommitIndex makes the last commits before an idle period count as committed after a crash.
-// On a full disk, it leaves the reserve to the records that release space.
-func (g *Group) recordCommitIndex() {
-	c := &g.unverifiedQuorumStarts
-	if c.commitRecordTime != 0 && g.host.Now() >= c.commitRecordTime && g.options.Log.GetWritableBytes() > 0 {
-		c.commitRecordTime = 0
-		g.log.RecordCommitIndex()
+// takeDueCommitRecord reports whether to store the commit index, so that the last commits before an idle period count
+// as committed after a crash. On a full disk, it leaves the reserve to the records that release space.
+func (c *unverifiedQuorumStarts) takeDueCommitRecord(now time.Duration, store *logstore.Store) bool {
+	if c.commitRecordTime == 0 || now < c.commitRecordTime || store.GetWritableBytes() <= 0 {
+		return false
 	}
+	c.commitRecordTime = 0
+	return true
 }
 
 // startWait is the state of rule 1 during a rejoin check.
@@ -64,22 +65,22 @@ type startWait struct {
 	deadline           time.Duration
 }
 
-// checkCommittedEntries stops the host, and returns false, if a leader's message contradicts them.
-func (g *Group) checkCommittedEntries(message *raftpb.Message) bool {
+// checkCommittedEntries returns ErrDivergedLog if a leader's message contradicts them.
+func (g *Group) checkCommittedEntries(message *raftpb.Message) error {
 	isReplication := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgSnap
 	term := message.GetTerm()
 	if !isReplication || term <= g.unverifiedQuorumStarts.appliedTerm || term < g.node.BasicStatus().GetTerm() {
-		return true
+		return nil
 	}
 	commitTerm, commitIndex := g.log.GetLastCommitted()
 	for _, entry := range listLeaderEntries(message) {
 		if entry.Index <= commitIndex && entry.Term > commitTerm {
-			return g.failOnError(fmt.Errorf(
+			return fmt.Errorf(
 				"%w: it has committed index %d in term %d, and the leader has index %d in term %d",
-				ErrDivergedLog, commitIndex, commitTerm, entry.Index, entry.Term))
+				ErrDivergedLog, commitIndex, commitTerm, entry.Index, entry.Term)
 		}
 	}
-	return true
+	return nil
 }
 
 // listLeaderEntries returns the entries that message proves to be in its sender's log.

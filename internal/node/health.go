@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	impairmentCheckInterval = time.Second
+	healthCheckInterval = time.Second
 	// storeProbeTimeout is the time without a successful probe from which the store counts as impaired.
 	storeProbeTimeout = 5 * time.Second
 	// fullLogHoldTime keeps the leaderships from returning whenever a flush frees a few segments of a full disk.
@@ -32,13 +32,13 @@ type storeProbe struct {
 	hasSmallRequestFailed bool
 }
 
-// monitorImpairments runs until the node stops.
-func (n *Node) monitorImpairments() error {
+// monitorHealth runs until the node stops.
+func (n *Node) monitorHealth() error {
 	var previous peers.HealthFlags
 	var logFullUntil time.Duration
-	for sched.Sleep(n.ctx, n.config.Runtime, impairmentCheckInterval) == nil {
+	for sched.Sleep(n.ctx, n.config.Runtime, healthCheckInterval) == nil {
 		n.checkReadLatency()
-		current := n.measureImpairments()
+		current := n.measureHealthFlags()
 		if n.partitions.TakeFullLogFlag() {
 			logFullUntil = n.config.Runtime.Elapsed() + fullLogHoldTime
 		}
@@ -46,7 +46,7 @@ func (n *Node) monitorImpairments() error {
 			current |= peers.FullLog
 		}
 		if current != previous {
-			n.config.Logger.Warn("the node's impairments changed", "disk_error", n.getDiskError(),
+			n.config.Logger.Warn("the node's health flags changed", "disk_error", n.getDiskError(),
 				"is_store_failing", current&peers.FailingStore != 0,
 				"is_wal_full", current&peers.FullLog != 0)
 		}
@@ -62,15 +62,15 @@ func (n *Node) monitorImpairments() error {
 	return nil
 }
 
-func (n *Node) measureImpairments() (impairments peers.HealthFlags) {
+func (n *Node) measureHealthFlags() (flags peers.HealthFlags) {
 	if n.getDiskError() != nil {
-		impairments |= peers.FailingFiles
+		flags |= peers.FailingFiles
 	}
 	startTime := time.Duration(n.storeProbe.startTime.Load())
 	if startTime != 0 && n.config.Runtime.Elapsed()-startTime >= storeProbeTimeout {
-		impairments |= peers.FailingStore
+		flags |= peers.FailingStore
 	}
-	return impairments
+	return flags
 }
 
 // getDiskError returns nil unless reads hang or are slow, or the disk cannot store or read an index file.
@@ -94,7 +94,7 @@ func (n *Node) probeStore() error {
 		} else {
 			probe.signal.Notify()
 		}
-		_ = sched.Sleep(n.ctx, n.config.Runtime, impairmentCheckInterval) // The loop checks the context.
+		_ = sched.Sleep(n.ctx, n.config.Runtime, healthCheckInterval) // The loop checks the context.
 	}
 	return nil
 }
