@@ -34,6 +34,7 @@ The model checks safety. These decisions concern availability, and each has a sc
 | C deleted that record at B's first frame if A still seemed live. We guessed that this was harmless. In a scenario in which A lost its power as B started, 3 of 8 groups then waited forever. | C keeps the record until B has passed its check. B keeps the evidence of both reporters. |
 | C's disk stalls, so C could not confirm the end, and A would need the store to readmit B. | An exclusion starts only after a test write has been synced. |
 | C's disk stalls during the exclusion. Withholding its reports would keep B from rejoining. | Only the partner's reports wait for the sync. Others get the record that is on the disk. |
+| We assumed that a peer that is not live has failed. Two healthy followers briefly seem silent when the cluster becomes idle, and excluded each other every 6 s. | A voter must also leave queries unanswered for 450 ms. |
 | A planned restart closely follows or precedes a failure. | A shutdown completes pending exclusions, and a node that has shut down is excluded at the next tick. |
 
 ## Costs in availability
@@ -41,7 +42,7 @@ The model checks safety. These decisions concern availability, and each has a sc
 | Case | Release 0.4.0 | Now |
 | --- | --- | --- |
 | A hard reboot beside a node that has been dead for a few seconds | An operator | No operator |
-| Two or three processes crash within 1 to 2 s, and one stays down or returns with an empty disk | No operator, unless a machine rebooted | `recover NODE_ID` |
+| Two or three processes crash within 1 to 3 s, and one stays down or returns with an empty disk | No operator, unless a machine rebooted | `recover NODE_ID` |
 | A crash beside a dead node directly after a split, during the joint configuration of its replacement, or before the node has caught up from its own restart | The same | The same command |
 | A voter is excluded, both others crash, and only one of them returns with it | The same | The same command |
 | A restart beside a dead node while a voter has a full disk, and so cannot store an exclusion | The same | The same command |

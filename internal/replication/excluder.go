@@ -41,6 +41,8 @@ type excluder struct {
 
 	exclusion  rejoin.Exclusion[uint64]
 	startPhase startPhase
+	// probeStart is 0, or the time of the first unanswered query to the silent voter.
+	probeStart time.Duration
 	// syncedRecord is the record on the disk, and unsyncedCount the number of later writes.
 	syncedRecord  *rpb.ExclusionRecord
 	unsyncedCount int
@@ -135,16 +137,26 @@ func (e *excluder) tick() {
 	if e.exclusion.IsActive() {
 		e.endIfObsolete()
 		e.sendRequest()
+	}
+	silent, partner := e.findSilentVoter()
+	if silent == nil || !e.mayStart() {
+		e.probeStart = 0
 		return
 	}
-	if silent, partner := e.findSilentVoter(); silent != nil {
-		// After a pause or an isolation of this node, the other voters do not return at the same instant.
-		silenceStart := max(e.host.GetMemberPeer(silent).Keepalives.LastReceive,
-			e.host.GetMemberPeer(partner).ContactStart)
-		isShutdown := e.host.RefusesLeadership() || e.host.GetMemberPeer(silent).RefusesLeadership
-		if isShutdown || e.host.Now()-silenceStart >= timeouts.ExclusionSilence {
-			e.requestStart()
-		}
+	// After a pause or an isolation of this node, the other voters do not return at the same instant.
+	silenceStart := max(e.host.GetMemberPeer(silent).Keepalives.LastReceive,
+		e.host.GetMemberPeer(partner).ContactStart)
+	now, p := e.host.Now(), e.host.GetMemberPeer(silent)
+	if e.probeStart <= silenceStart {
+		e.probeStart = now
+	}
+	// Two followers exchange frames so rarely that one can seem silent when the cluster becomes idle. Only unanswered
+	// queries show a failure.
+	frame := e.host.GetFrame(p, true)
+	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: e.log.ID(), HasPassedCheck: true})
+	isShutdown := (e.host.RefusesLeadership() || p.RefusesLeadership) && now > e.probeStart
+	if isShutdown || now-silenceStart >= timeouts.ExclusionSilence && now-e.probeStart >= timeouts.LeaderSilence {
+		e.requestStart()
 	}
 }
 

@@ -443,3 +443,21 @@ func TestExcludedVoterRejoinsSplitThatItHasMissed(t *testing.T) {
 		releaseA()
 	})
 }
+
+func TestClusterWithoutFaultsStartsNoExclusion(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		messageCount := 0
+		s.network.filterFrame = func(_ link, frame *rpb.Frame) bool {
+			messageCount += len(frame.ExclusionMessages)
+			return true
+		}
+		s.runWorkloadFor(2 * time.Second)
+		for range 30 { // The nodes become idle after 5 s.
+			s.requireWrite(s.newAppend(drawElement(s.random, s.sessions...).id))
+			s.sleep(s.random.drawDuration(4*time.Second, 12*time.Second))
+		}
+		if messageCount > 0 {
+			s.fail("the nodes have sent %d exclusion messages, expected 0", messageCount)
+		}
+	})
+}
