@@ -444,18 +444,27 @@ func TestExcludedVoterRejoinsSplitThatItHasMissed(t *testing.T) {
 	})
 }
 
-func TestClusterWithoutFaultsStartsNoExclusion(t *testing.T) {
+func TestHealthyNodesStartNoExclusion(t *testing.T) {
 	runScenario(t, useCurrentBinaries, func(s *scenario) {
 		messageCount := 0
 		s.network.filterFrame = func(_ link, frame *rpb.Frame) bool {
 			messageCount += len(frame.ExclusionMessages)
 			return true
 		}
+		s.store.outageCount++ // Without splits, two nodes lead no partition.
 		s.runWorkloadFor(2 * time.Second)
 		for range 30 { // The nodes become idle after 5 s.
 			s.requireWrite(s.newAppend(drawElement(s.random, s.sessions...).id))
 			s.sleep(s.random.drawDuration(4*time.Second, 12*time.Second))
 		}
+		// The gaps above depend on the phases of the ticks. These do not: a follower now sends only answers.
+		s.network.filterFrame = func(_ link, frame *rpb.Frame) bool {
+			messageCount += len(frame.ExclusionMessages)
+			return len(frame.Messages)+len(frame.Queries)+len(frame.Reports) > 0
+		}
+		s.sleep(20 * time.Second)
+		s.network.filterFrame = nil
+		s.store.outageCount--
 		if messageCount > 0 {
 			s.fail("the nodes have sent %d exclusion messages, expected 0", messageCount)
 		}
