@@ -24,11 +24,6 @@ type dialer struct {
 
 // connect returns a connection that only the node with key.address in the cluster with clusterID accepts.
 func (d *dialer) connect(ctx context.Context, key streamKey, clusterID uint64) (Connection, error) {
-	if d.options.CheckPeer != nil {
-		if err := d.options.CheckPeer(ctx, key.address); err != nil {
-			return nil, err
-		}
-	}
 	request := DialRequest{Address: key.address, Hello: d.hello.CloneVT(), ReadBufferSize: readBufferSizes[key.class]}
 	request.Hello.ClusterId, request.Hello.Address = clusterID, key.address
 	if d.options.GetRoutes != nil {

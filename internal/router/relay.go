@@ -22,6 +22,13 @@ func (d *dialer) dialWithRelays(ctx context.Context, request DialRequest) (Conne
 		if index > 0 {
 			return d.dialRelays(ctx, request)
 		}
+		// The check needs the direct link too, so the relays start while it waits. A relay checks the target itself.
+		if checkPeer := d.options.CheckPeer; checkPeer != nil {
+			if directError = checkPeer(ctx, request.Address); directError != nil {
+				cancel()
+				return nil
+			}
+		}
 		var direct Connection
 		if direct, _, directError = d.options.Transport.Dial(ctx, request); directError != nil {
 			sched.AfterFunc(d.options.Runtime, timeouts.RelayFallback, cancel)

@@ -33,7 +33,7 @@ const (
 type Options struct {
 	Runtime   sched.Runtime
 	Transport Transport
-	// CheckPeer, if set, is called before each connection for requests. Its error fails that connection.
+	// CheckPeer, if set, requires GetRoutes. It precedes each direct connection for requests, which its error fails.
 	CheckPeer func(ctx context.Context, address string) error
 
 	// client.Options describes the fields below.

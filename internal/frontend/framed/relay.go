@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/security"
@@ -51,6 +52,11 @@ func (s *Server) dialRelayTarget(
 	}
 	ctx, cancel := context.WithTimeout(s.pipeline.GetDrainContext(), timeouts.RelayTargetDial)
 	defer cancel()
+	if checkPeer := s.pipeline.Options.CheckPeer; checkPeer != nil {
+		if err := checkPeer(ctx, address); err != nil {
+			return nil, backend.ConvertError(err)
+		}
+	}
 	target, _, err := framing.Dial(ctx, address, s.pipeline.Options.Security.NewPeerClientTLS(), hello)
 	if err != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "connect to %s: %v", address, err)

@@ -211,6 +211,7 @@ type fixtureOptions struct {
 	Backend        backend.Backend
 	GetRoutes      func() *pb.Routes
 	Address        string
+	CheckPeer      func(context.Context, string) error
 	Leaderships    *backend.Leaderships
 	GetReadiness   func() error
 	Security       *security.Config
@@ -275,7 +276,7 @@ func startFixture(t testing.TB, options fixtureOptions) *fixture {
 			Address: options.Address, Leaderships: options.Leaderships, GetReadiness: options.GetReadiness,
 			Security: options.Security, Registerer: registry, Logger: options.Logger,
 			ClientRouting: options.ClientRouting, StallTimeout: options.StallTimeout,
-			RequestTimeout: options.RequestTimeout,
+			RequestTimeout: options.RequestTimeout, CheckPeer: options.CheckPeer,
 		},
 		HTTP:  httpapi.Options{GetStatus: options.GetStatus, Gatherer: registry, FaultHandler: options.FaultHandler},
 		Admin: options.Admin, MaxConnections: options.MaxConnections, CreateSpoolFile: options.CreateSpoolFile,

@@ -156,12 +156,16 @@ func TestGatewayForwardsQueuedWritesAfterTheirBatchIsReleased(t *testing.T) {
 
 func TestTokensThatShareAForwarderHaveTheirOwnQueues(t *testing.T) {
 	leader := startSecuredFixture(t)
-	gateway := startGateway(t, leader.fixture)
+	config, err := security.Load(leader.directory) // Two nodes cannot watch the files with one Config.
+	requireNoError(t, err)
+	gateway := startFixture(t, fixtureOptions{
+		ClientRouting: routing.ModeGateway, GetRoutes: leader.getRoutes, Security: config,
+	})
 	for index := range maxForwarderCount {
 		principal := security.Principal{Name: fmt.Sprint("token", index), Role: security.RoleReadWrite}
 		token, err := security.AddToken(leader.directory, principal)
 		requireNoError(t, err)
-		requireNoError(t, leader.server.Pipeline.Options.Security.Reload())
+		requireNoError(t, config.Reload())
 		requireResponseCode(t, executeRequest(t, gateway.openFramedStream(token), newGatewayCommit("a", 1)), 0)
 	}
 	execution := leader.limiter.Leader.Execution

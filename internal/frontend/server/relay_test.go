@@ -1,10 +1,13 @@
 package server
 
 import (
+	"context"
+	"errors"
 	"io"
 	"math"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
@@ -72,5 +75,29 @@ func TestRelayServesOnlyNodesAndReachesOnlyReplicas(t *testing.T) {
 	_, err := framing.DialRelay(t.Context(), f.grpcAddress, foreignAddress, nodeTLS, &pb.Hello{})
 	if backend.ConvertError(err).GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
 		t.Errorf("an address without a replica: error %v, expected NOT_FOUND", err)
+	}
+}
+
+// Before an upgrade is finalized, CheckPeer needs the same link as the direct connection.
+func TestRelayChecksTheLeaderThatTheOriginCannotProbe(t *testing.T) {
+	t.Parallel()
+	leader := startFixture(t, fixtureOptions{})
+	for expectedStatus, relayError := range map[int]error{200: nil, 503: errors.New("the release is too old")} {
+		relay := startFixture(t, fixtureOptions{
+			GetRoutes: leader.getRoutes, CheckPeer: func(context.Context, string) error { return relayError },
+		})
+		routes := leader.getRoutes()
+		routes.Routes[0].Addresses = []string{leader.grpcAddress, relay.grpcAddress}
+		origin := startFixture(t, fixtureOptions{
+			GetRoutes: func() *pb.Routes { return routes }, RequestTimeout: 4 * time.Second,
+			CheckPeer: func(ctx context.Context, _ string) error {
+				<-ctx.Done()
+				return ctx.Err()
+			},
+		})
+		for _, f := range []*fixture{origin, relay} {
+			f.backend.update(func() { f.backend.refusal = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER} })
+		}
+		origin.post("commit", `{"session_id":"a"}`).expect(t, expectedStatus, "")
 	}
 }
