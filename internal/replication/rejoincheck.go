@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -196,12 +197,17 @@ func (c *RejoinCheck) listAwaitedVoters() (voters []*rpb.Member) {
 
 // describeWait explains why the replica does not take part in its group, or returns "".
 func (c *RejoinCheck) describeWait() string {
-	var awaited, silent []string
+	var awaited, nodeIDs, silent []string
 	for _, voter := range c.listAwaitedVoters() {
 		awaited = append(awaited, c.host.GetAddress(voter))
+		nodeIDs = append(nodeIDs, fmt.Sprintf("%016x", voter.NodeId))
 	}
 	if len(awaited) > 0 {
-		return "needs the log of " + strings.Join(awaited, " and ")
+		reason := "needs the log of " + strings.Join(awaited, " and ")
+		if !c.options.Formats.IsActive(clusterformat.Exclusions) { // The status of release 0.4.0 shows only this text.
+			reason += "; if that is lost, run qcommit recover " + strings.Join(nodeIDs, " ")
+		}
+		return reason
 	}
 	if !c.IsPending() {
 		return ""
