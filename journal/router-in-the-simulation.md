@@ -41,6 +41,7 @@ a unary call. Recording only the router's results would hide a node's wrong refu
 of a write, and the router's result is checked against those attempts.
 
 A random seed took 2.53 s of CPU before (100 seeds) and 2.47 s after (76 seeds). Each is one run on a loaded machine, at different revisions.
+Seeds 1 to 30 have fewer successful operations: 15,062 commits instead of 18,246, and 6,933 reads instead of 7,648.
 
 What it showed:
 
@@ -48,9 +49,10 @@ What it showed:
   The first guess, that the call had waited behind its predecessor's retry, was wrong: a fix for that changed nothing. Its own refusal had taken 874 ms. The margin now includes
   the duration of the refused attempt. 1 of 6 seeds still had one timeout, whose cause was not traced.
 - **The model understated the capacity.** At three times the load it acknowledged 3,800 to 5,500 commits per second, and the real pipeline 5,500 to 7,500.
+  The overload test is therefore milder at its unchanged rate. At 4.5 times the load, 1 of 3 seeds has one timeout.
 - **Logging changed the schedule,** because the request logs have tasks. The simulated pipeline therefore has no logger.
 - **One seed did not end in 8 minutes.** With 4 KiB memtables and a 60 ms store, its restore was slow to check the unpublished flushes, while the workload kept adding
-  to the backlog. The workload now slows down there. Whether a restore beside such a cluster always ends was not established.
+  to the backlog. The workload now slows down there. By the code it is no livelock: `AdoptFlushes` lists the files once, but then reads them one by one.
 
 ## The session hash
 

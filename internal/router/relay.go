@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // maxRelayCount allows for one relay that is this node itself.
@@ -58,8 +59,24 @@ func (d *dialer) dialRelays(ctx context.Context, request DialRequest) Connection
 		relayed := request
 		relayed.RelayAddress = addresses[order[index]]
 		connection, _, _ := d.options.Transport.Dial(ctx, relayed) // The caller reports the direct connection's error.
-		return connection
+		if connection == nil {
+			return nil
+		}
+		return relayedConnection{connection}
 	})
+}
+
+// relayedConnection may lead to a node of release 0.2, because a relay of 0.4 does not check its target.
+type relayedConnection struct{ Connection }
+
+// SendBatch makes such a node refuse a commit whose metadata it would ignore.
+func (c relayedConnection) SendBatch(batch *pb.RequestBatch) error {
+	for _, request := range batch.Requests {
+		if request.Commit.GetMetadata() != nil {
+			request.CommitV2, request.Commit = request.Commit, nil
+		}
+	}
+	return c.Connection.SendBatch(batch)
 }
 
 // dialHedged returns the first connection that a call of dial returns, or nil. It closes the others.

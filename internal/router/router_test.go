@@ -135,3 +135,16 @@ func TestConcurrentClosesReturn(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+type discardingConnection struct{ Connection }
+
+func (discardingConnection) SendBatch(*pb.RequestBatch) error { return nil }
+
+func TestRelayedMetadataUsesTheFieldThatOldNodesRefuse(t *testing.T) {
+	plain, withMetadata := &pb.CommitRequest{}, &pb.CommitRequest{Metadata: []byte("1")}
+	requests := []*pb.Request{{Commit: plain}, {Commit: withMetadata}}
+	err := relayedConnection{discardingConnection{}}.SendBatch(&pb.RequestBatch{Requests: requests})
+	if err != nil || requests[0].Commit != plain || requests[1].Commit != nil || requests[1].CommitV2 != withMetadata {
+		t.Errorf("requests = %v, error = %v; expected commit, and then commit_v2", requests, err)
+	}
+}
