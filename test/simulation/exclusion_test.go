@@ -77,6 +77,23 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 			s.rebootCleanly(s.b)
 			s.store.outageCount--
 		},
+		"first start after a reboot has no store": func(s *scenario) {
+			release := s.shutDown(s.b)
+			s.b.stopProcess(true)
+			s.store.outageCount++
+			release()
+			s.sleep(5 * time.Second)
+			s.b.holdDown(false)()
+			s.store.outageCount--
+		},
+		"shutdown without the store and reboot": func(s *scenario) {
+			s.store.outageCount++
+			release := s.shutDown(s.b)
+			s.b.stopProcess(true)
+			s.c.holdDown(false)()
+			s.store.outageCount--
+			release()
+		},
 		"kills during the start": func(s *scenario) {
 			for count := range time.Duration(40) {
 				s.b.holdDown(count%2 == 0)()
@@ -91,7 +108,7 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 				s.commitToAllSessions()
 				s.assignRoles()
 				defer s.a.holdDown(true)()
-				s.sleep(exclusionDelay)
+				s.sleep(2 * time.Second) // The cluster is not idle, so the exclusion starts after 1 s.
 				for range 3 {
 					s.commitToAllSessions()
 					restart(s)

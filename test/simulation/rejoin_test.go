@@ -165,7 +165,6 @@ func TestOldDiskFormsNoQuorumWithUncheckedPeer(t *testing.T) {
 		s.b.mayRetire = true
 		s.network.filterFrame, s.store.intercept = nil, nil
 		release()
-		s.startOperator()
 		s.waitForState("the retirement of "+s.b.address, func() bool { return !s.b.mayRetire })
 	})
 }
