@@ -17,10 +17,6 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-func (c storeCall) isPut(prefix string) bool {
-	return c.method == "put" && strings.HasPrefix(c.key, prefix)
-}
-
 func TestLatePutOfDeposedLeaderIsIgnoredAndCollected(t *testing.T) {
 	for _, prefix := range []string{format.ObjectPrefix, format.ManifestPrefix} {
 		t.Run(prefix, func(t *testing.T) {

@@ -216,3 +216,11 @@ func (m *machine) removePermanently() {
 	m.isLeaving, m.isRemoved = true, true
 	m.stopProcess(true)
 }
+
+// getReplica returns nil if the machine is down or has no replica of the group.
+func (m *machine) getReplica(groupID uint64) *replication.Group {
+	if m.node == nil {
+		return nil
+	}
+	return m.node.Host().GetGroup(groupID)
+}

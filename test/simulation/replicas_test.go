@@ -1,18 +1,6 @@
 package simulation
 
-import (
-	"fmt"
-
-	"github.com/qcommit/qcommit/internal/replication"
-)
-
-// getReplica returns nil if the machine is down or has no replica of the group.
-func (m *machine) getReplica(groupID uint64) *replication.Group {
-	if m.node == nil {
-		return nil
-	}
-	return m.node.Host().GetGroup(groupID)
-}
+import "fmt"
 
 // waitForSyncedCheckpoints waits until no restart can return the first partition's log up to index.
 func (s *scenario) waitForSyncedCheckpoints(index uint64) {

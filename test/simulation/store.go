@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -188,4 +189,8 @@ func (c *storeClient) Delete(ctx context.Context, keys []string) error {
 		})
 	}
 	return calls.Wait()
+}
+
+func (c storeCall) isPut(prefix string) bool {
+	return c.method == "put" && strings.HasPrefix(c.key, prefix)
 }
