@@ -61,7 +61,8 @@ func callAdmin[Request, Response any](
 			return response, fmt.Errorf("the connection to %s has failed, and the node may have executed the "+
 				"request: %s", address, status.Convert(err).Message())
 		case status.Code(err) == codes.Unimplemented:
-			return response, fmt.Errorf("node %s runs a release without this command; upgrade every node first", address)
+			return response, fmt.Errorf("node %s runs a release without this command; upgrade every node first",
+				address)
 		case state == connectivity.Ready || ctx.Err() != nil:
 			return response, errors.New(status.Convert(err).Message())
 		}

@@ -150,7 +150,8 @@ func (j *Joiner) createPlannedGroups(plan *ownership.Plan) error {
 		} else {
 			state = plan.Manifests[index]
 		}
-		if err := j.options.Host.GroupSet().CreateGroup(group.FirstHash, group.Membership.GetMembers(), state); err != nil {
+		members := group.Membership.GetMembers()
+		if err := j.options.Host.GroupSet().CreateGroup(group.FirstHash, members, state); err != nil {
 			return err
 		}
 	}

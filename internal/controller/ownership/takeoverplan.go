@@ -57,8 +57,9 @@ func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*for
 	}
 	for _, changes := range unpublished {
 		if changes.IncludesLostPublication(manifests) {
-			return channel.NewRefusal("the store is incomplete: partition %v has lost its newest manifest, and objects "+
-				"that its copy under latest/ names; %s", changes.Range, missingDataAdvice)
+			return channel.NewRefusal(
+				"the store is incomplete: partition %v has lost its newest manifest, and objects "+
+					"that its copy under latest/ names; %s", changes.Range, missingDataAdvice)
 		}
 	}
 	if t.Request.DiscardUnpublished {

@@ -10,7 +10,7 @@ func TestControllerTimeoutsAreOrdered(t *testing.T) {
 		shorter, longer time.Duration
 		otherwise       string
 	}{
-		{2 * AgentPollInterval, ReportInterval, "a node that searches for the leader reports no more often than others"},
+		{2 * AgentPollInterval, ReportInterval, "a node that searches for a leader reports no more often than others"},
 		{2 * LargeClusterReportInterval, PeerRefusalExpiry, "status forgets a refused node after one lost report"},
 		{3*LargeClusterReportInterval + AgentPollInterval, BalancingDelay, "a new leader balances onto silent nodes"},
 		{5 * LargeClusterReportInterval, OperatorRequest, "the reports of a finalization outlast its command"},
