@@ -193,7 +193,12 @@ func TestReadThatRacesWithTwoCollectionsIsNoDataLoss(t *testing.T) {
 		}
 		reader := s.newClient()
 		reader.timeout = 4 * getDelay
-		if _, err := reader.readSession(&pb.ReadRequest{SessionId: s.sessions[0].id}, 10); err != nil {
+		// A probe is one read of the backend, which has to lose both races.
+		if err := reader.repeatCall(10, func() error {
+			reader.pinnedMachine = s.drawLeader(s.sessions[0].id)
+			_, err := reader.readSession(&pb.ReadRequest{SessionId: s.sessions[0].id}, 1)
+			return err
+		}); err != nil {
 			s.fail("the read failed after it had fetched %q: %w", delayedKeys, err)
 		}
 		s.store.intercept = nil

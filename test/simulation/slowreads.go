@@ -2,16 +2,18 @@ package simulation
 
 import (
 	"path"
+	"reflect"
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/shard"
 )
 
-const eventLoopFunction = "/replication.(*Host).Run"
+// eventLoopFunction comes from the symbol, so that a rename cannot disable the check.
+var eventLoopFunction = runtime.FuncForPC(reflect.ValueOf((*shard.Loop).Run).Pointer()).Name()
 
 // slowReadFS gives reads the latency of their machine, and fails the simulation if its event loop reads.
 type slowReadFS struct {
@@ -64,7 +66,7 @@ func (f slowReadFile) Sync() error {
 func isOnEventLoop() bool {
 	var callers [64]uintptr
 	return slices.ContainsFunc(callers[:runtime.Callers(2, callers[:])], func(caller uintptr) bool {
-		return strings.HasSuffix(runtime.FuncForPC(caller-1).Name(), eventLoopFunction)
+		return runtime.FuncForPC(caller-1).Name() == eventLoopFunction
 	})
 }
 

@@ -149,7 +149,12 @@ func (c *testCluster) isReplay(sessionHash keyspace.SessionHash, digest uint64) 
 	defer current.Release()
 	hasRequest, err := current.HasRequest(sessionHash, digest)
 	c.Check(err)
-	return hasRequest
+	// Without its removal a request never expires, and a node that is rolled back to release 0.4.0 does not look it up.
+	hasRemoval := false
+	for _, run := range c.Partitions[0].GetManifest().Runs {
+		hasRemoval = hasRemoval || run.Removals != nil
+	}
+	return hasRemoval && hasRequest
 }
 
 func TestSplitAfterAPurgeHasEmptiedTheOldestRun(t *testing.T) {
