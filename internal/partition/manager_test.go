@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/shard"
 )
 
 // The first shard has an unopened tree and late flushes, and the others report concurrently.
@@ -26,15 +27,15 @@ func TestManagerCombinesTheReportsOfItsShards(t *testing.T) {
 		Runtime: runtime, Log: log, Registerer: prometheus.NewRegistry(), Settings: &clustersettings.Current{},
 		ResidentLimit: 1 << 20, MemtableSize: 1 << 10,
 	})
-	first := m.NewShard(nil, nil)
+	first := m.NewShard(new(shard.Loop), nil)
 	m.setSummary(first.index, 0, summary{needsBandwidth: true, lacksTree: true})
 	var loops sync.WaitGroup
 	for range 3 {
 		loops.Go(func() {
-			shard := m.NewShard(nil, nil)
+			added := m.NewShard(new(shard.Loop), nil)
 			for now := range time.Duration(100) {
-				m.updateBudget(shard.index, now, 0.25)
-				m.setSummary(shard.index, now, summary{})
+				m.updateBudget(added.index, now, 0.25)
+				m.setSummary(added.index, now, summary{})
 				m.removeUnusedFiles(now)
 			}
 		})
