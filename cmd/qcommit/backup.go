@@ -146,7 +146,7 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 	command.Flags().BoolVar(&options.VerifiesAll, "verify-all", false,
 		"also read all objects that earlier backups have copied, and replace damaged ones")
 	command.Flags().BoolVar(&options.IsSourceConfirmed, "confirm-source", false,
-		"state that --store is the cluster to back up; needed once after a restore from these backups or init --restore")
+		"state that --store is the cluster to back up; needed once after backup restore or init --restore")
 	command.AddCommand(newBackupListCommand(), newBackupPruneCommand(), newBackupDeleteCommand())
 	command.AddCommand(newBackupRestoreCommand(), newBackupRestoreSessionsCommand(), newBackupMonitorCommand())
 	return command

@@ -120,7 +120,9 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	// The old binary need not read the bucket of a finalized cluster.
 	finishOldClients()
-	finishOldClients = repeatInBackground(t, func(round int) error { return f.runOldLoad(oldBinary, 1000+round, false) })
+	finishOldClients = repeatInBackground(t, func(round int) error {
+		return f.runOldLoad(oldBinary, 1000+round, false)
+	})
 	waitUntil(f.ctx, t, func() error { return f.checkOutput("exit status 0", "upgrade", "finalize", "--json") })
 	requireNoError(t, f.checkOutput("version 5, finalized", "status"))
 

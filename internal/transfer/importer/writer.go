@@ -201,7 +201,8 @@ func (w *writer) completeMetadata(ctx context.Context, c *chunk) error {
 // hasInputHistory reports whether the session never had a message, or this import has compared or written the end of
 // its current version. Adjacent indexes prove nothing, because a session can have been deleted and written again.
 func (w *writer) hasInputHistory() bool {
-	return w.nextIndex == 0 || w.continuesSessions || w.matchedVersions[keyspace.HashSessionID(w.sessionID)] == w.version
+	return w.nextIndex == 0 || w.continuesSessions ||
+		w.matchedVersions[keyspace.HashSessionID(w.sessionID)] == w.version
 }
 
 // commitAfterPadding advances an empty session to the first index of a trimmed one, with empty messages that the same
