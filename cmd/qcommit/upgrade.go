@@ -28,7 +28,8 @@ func newFinalizeCommand() *cobra.Command {
 		Use:   "finalize",
 		Short: "Start to use the formats of the new release, which rules out a rollback",
 		Long: "Start to use the formats of the release that all nodes run. Until then, the cluster writes only what " +
-			"the previous release reads.\nAfterwards, a node of the previous release is refused. This cannot be undone.",
+			"the previous release reads.\n" +
+			"Afterwards, a node of the previous release is refused. This cannot be undone.",
 		Example: "  qcommit upgrade finalize --dry-run\n  qcommit upgrade finalize",
 		Args:    withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error {
