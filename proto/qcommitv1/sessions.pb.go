@@ -91,7 +91,10 @@ const (
 	// Only on reads. The messages are damaged or missing in the bucket, so a retry does not help.
 	ErrorCode_ERROR_CODE_DATA_LOSS ErrorCode = 13
 	// Only on Stream. The request had no effect; send it again when its preceding writes have completed.
-	ErrorCode_ERROR_CODE_OUT_OF_ORDER ErrorCode = 14
+	ErrorCode_ERROR_CODE_OUT_OF_ORDER   ErrorCode = 14
+	ErrorCode_ERROR_CODE_WRITER_FENCED  ErrorCode = 15
+	ErrorCode_ERROR_CODE_SESSION_CLOSED ErrorCode = 16
+	ErrorCode_ERROR_CODE_SEQUENCE_GAP   ErrorCode = 17
 )
 
 // Enum value maps for ErrorCode.
@@ -112,6 +115,9 @@ var (
 		12: "ERROR_CODE_NOT_LEADER",
 		13: "ERROR_CODE_DATA_LOSS",
 		14: "ERROR_CODE_OUT_OF_ORDER",
+		15: "ERROR_CODE_WRITER_FENCED",
+		16: "ERROR_CODE_SESSION_CLOSED",
+		17: "ERROR_CODE_SEQUENCE_GAP",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":       0,
@@ -129,6 +135,9 @@ var (
 		"ERROR_CODE_NOT_LEADER":        12,
 		"ERROR_CODE_DATA_LOSS":         13,
 		"ERROR_CODE_OUT_OF_ORDER":      14,
+		"ERROR_CODE_WRITER_FENCED":     15,
+		"ERROR_CODE_SESSION_CLOSED":    16,
+		"ERROR_CODE_SEQUENCE_GAP":      17,
 	}
 )
 
@@ -175,7 +184,19 @@ type CommitRequest struct {
 	// The messages in the stored payload encoding, instead of the messages field.
 	Payload []byte `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Replaces the session's metadata: a JSON value other than null, of at most 1,024 bytes. Empty clears it.
-	Metadata      []byte `protobuf:"bytes,8,opt,name=metadata,proto3,oneof" json:"metadata,omitempty"`
+	Metadata []byte `protobuf:"bytes,8,opt,name=metadata,proto3,oneof" json:"metadata,omitempty"`
+	// Starts a new writer, which fences the previous one. The response has its writer_epoch.
+	AcquireWriter bool `protobuf:"varint,9,opt,name=acquire_writer,json=acquireWriter,proto3" json:"acquire_writer,omitempty"`
+	// Unless 0, the commit fails with WRITER_FENCED if this is not the session's current epoch.
+	WriterEpoch uint64 `protobuf:"varint,10,opt,name=writer_epoch,json=writerEpoch,proto3" json:"writer_epoch,omitempty"`
+	// Unless 0, the number of this commit within writer_epoch, from 1. It excludes commit_id and acquire_writer.
+	Sequence uint64 `protobuf:"varint,11,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Closes the session after this commit's messages.
+	Close bool `protobuf:"varint,12,opt,name=close,proto3" json:"close,omitempty"`
+	// The session is deleted this long after its last commit. 0 removes the TTL, and absence keeps it.
+	TtlMs *uint64 `protobuf:"varint,13,opt,name=ttl_ms,json=ttlMs,proto3,oneof" json:"ttl_ms,omitempty"`
+	// Unless 0, the time that is reported as this commit's, for a commit that is copied from elsewhere.
+	OriginalTime  int64 `protobuf:"varint,14,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,12 +287,58 @@ func (x *CommitRequest) GetMetadata() []byte {
 	return nil
 }
 
+func (x *CommitRequest) GetAcquireWriter() bool {
+	if x != nil {
+		return x.AcquireWriter
+	}
+	return false
+}
+
+func (x *CommitRequest) GetWriterEpoch() uint64 {
+	if x != nil {
+		return x.WriterEpoch
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetClose() bool {
+	if x != nil {
+		return x.Close
+	}
+	return false
+}
+
+func (x *CommitRequest) GetTtlMs() uint64 {
+	if x != nil && x.TtlMs != nil {
+		return *x.TtlMs
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetOriginalTime() int64 {
+	if x != nil {
+		return x.OriginalTime
+	}
+	return 0
+}
+
 type CommitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	NextIndex     uint64                 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	CommitTime    int64                  `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	NextIndex  uint64                 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	CommitTime int64                  `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// Only with acquire_writer.
+	WriterEpoch uint64 `protobuf:"varint,5,opt,name=writer_epoch,json=writerEpoch,proto3" json:"writer_epoch,omitempty"`
+	// The sequence was applied earlier. The other fields describe the session now, and first_index equals next_index.
+	Duplicate     bool `protobuf:"varint,6,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +401,20 @@ func (x *CommitResponse) GetCommitTime() int64 {
 	return 0
 }
 
+func (x *CommitResponse) GetWriterEpoch() uint64 {
+	if x != nil {
+		return x.WriterEpoch
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
 type DeleteRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SessionId       string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -342,8 +423,10 @@ type DeleteRequest struct {
 	// Set by the node that executes a prefix delete: expected_version also matches a later version, unless the session
 	// was truncated or recreated since. A node of version 0.3.0 ignores it, which only makes the condition stricter.
 	IgnoresAppends bool `protobuf:"varint,4,opt,name=ignores_appends,json=ignoresAppends,proto3" json:"ignores_appends,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in CommitRequest. On a stream, a delete with it is sent as delete_v2.
+	WriterEpoch   uint64 `protobuf:"varint,5,opt,name=writer_epoch,json=writerEpoch,proto3" json:"writer_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -402,6 +485,13 @@ func (x *DeleteRequest) GetIgnoresAppends() bool {
 		return x.IgnoresAppends
 	}
 	return false
+}
+
+func (x *DeleteRequest) GetWriterEpoch() uint64 {
+	if x != nil {
+		return x.WriterEpoch
+	}
+	return 0
 }
 
 type DeleteResponse struct {
@@ -829,7 +919,9 @@ type ReadResponse struct {
 	// With with_commit_times: the commit time of each message.
 	CommitTimes []int64 `protobuf:"varint,8,rep,packed,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
 	// The cluster that assigned the versions. 0 until all its nodes accept a cursor that names it.
-	ClusterId     uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The session is closed, so a page without has_more has its last messages.
+	Closed        bool `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +1019,13 @@ func (x *ReadResponse) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SessionId     string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -979,7 +1078,15 @@ type StatResponse struct {
 	UpdateTime int64                  `protobuf:"varint,4,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
 	Flushed    bool                   `protobuf:"varint,5,opt,name=flushed,proto3" json:"flushed,omitempty"`
 	// Empty if the session has none.
-	Metadata      []byte `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata []byte `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Closed   bool   `protobuf:"varint,7,opt,name=closed,proto3" json:"closed,omitempty"`
+	// 0 if the session has no TTL.
+	TtlMs uint64 `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The current epoch and its last applied sequence. Each is 0 if there is none.
+	WriterEpoch uint64 `protobuf:"varint,9,opt,name=writer_epoch,json=writerEpoch,proto3" json:"writer_epoch,omitempty"`
+	Sequence    uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sum of the uncompressed sizes of the session's messages. Absent if it is not known.
+	SizeBytes     *uint64 `protobuf:"varint,11,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1161,41 @@ func (x *StatResponse) GetMetadata() []byte {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *StatResponse) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *StatResponse) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *StatResponse) GetWriterEpoch() uint64 {
+	if x != nil {
+		return x.WriterEpoch
+	}
+	return 0
+}
+
+func (x *StatResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *StatResponse) GetSizeBytes() uint64 {
+	if x != nil && x.SizeBytes != nil {
+		return *x.SizeBytes
+	}
+	return 0
 }
 
 type ListRequest struct {
@@ -1617,7 +1759,10 @@ type Request struct {
 	// Any node executes this operation, whichever partitions it leads.
 	DeletePrefix *DeletePrefixRequest `protobuf:"bytes,14,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
 	// Only from a node: the name of the token whose capacity a forwarded request takes.
-	TokenName     string `protobuf:"bytes,15,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	TokenName string `protobuf:"bytes,15,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// These replace commit and delete if those have a field of docs/writers.md, which a node of 0.4.0 would ignore.
+	CommitV3      *CommitRequest `protobuf:"bytes,16,opt,name=commit_v3,json=commitV3,proto3" json:"commit_v3,omitempty"`
+	DeleteV2      *DeleteRequest `protobuf:"bytes,17,opt,name=delete_v2,json=deleteV2,proto3" json:"delete_v2,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1900,20 @@ func (x *Request) GetTokenName() string {
 		return x.TokenName
 	}
 	return ""
+}
+
+func (x *Request) GetCommitV3() *CommitRequest {
+	if x != nil {
+		return x.CommitV3
+	}
+	return nil
+}
+
+func (x *Request) GetDeleteV2() *DeleteRequest {
+	if x != nil {
+		return x.DeleteV2
+	}
+	return nil
 }
 
 // WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
@@ -2160,7 +2319,11 @@ type Error struct {
 	// Set for an OUTCOME_UNKNOWN that no retry can resolve: commit_id is older than the deduplication window.
 	IsExpired bool `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	// Set for the TOO_LARGE of a read with size_limit.
-	RequiredSize  uint32 `protobuf:"varint,7,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
+	RequiredSize uint32 `protobuf:"varint,7,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
+	// Set for SEQUENCE_GAP: the sequence that the session accepts next.
+	ExpectedSequence uint64 `protobuf:"varint,8,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"`
+	// Set for an OUTCOME_UNKNOWN that no retry can resolve: a retry of the sequence was refused with WRITER_FENCED.
+	IsFenced      bool `protobuf:"varint,9,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2242,6 +2405,20 @@ func (x *Error) GetRequiredSize() uint32 {
 		return x.RequiredSize
 	}
 	return 0
+}
+
+func (x *Error) GetExpectedSequence() uint64 {
+	if x != nil {
+		return x.ExpectedSequence
+	}
+	return 0
+}
+
+func (x *Error) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
 }
 
 type GetRoutesRequest struct {
@@ -2446,7 +2623,7 @@ var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
 const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"\x19qcommit/v1/sessions.proto\x12\n" +
-	"qcommit.v1\"\xe6\x02\n" +
+	"qcommit.v1\"\xae\x04\n" +
 	"\rCommitRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x1a\n" +
@@ -2457,11 +2634,19 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\vtrim_before\x18\x06 \x01(\x04H\x02R\n" +
 	"trimBefore\x88\x01\x01\x12\x18\n" +
 	"\apayload\x18\a \x01(\fR\apayload\x12\x1f\n" +
-	"\bmetadata\x18\b \x01(\fH\x03R\bmetadata\x88\x01\x01B\x13\n" +
+	"\bmetadata\x18\b \x01(\fH\x03R\bmetadata\x88\x01\x01\x12%\n" +
+	"\x0eacquire_writer\x18\t \x01(\bR\racquireWriter\x12!\n" +
+	"\fwriter_epoch\x18\n" +
+	" \x01(\x04R\vwriterEpoch\x12\x1a\n" +
+	"\bsequence\x18\v \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05close\x18\f \x01(\bR\x05close\x12\x1a\n" +
+	"\x06ttl_ms\x18\r \x01(\x04H\x04R\x05ttlMs\x88\x01\x01\x12#\n" +
+	"\roriginal_time\x18\x0e \x01(\x03R\foriginalTimeB\x13\n" +
 	"\x11_expected_versionB\x10\n" +
 	"\x0e_truncate_fromB\x0e\n" +
 	"\f_trim_beforeB\v\n" +
-	"\t_metadata\"\x8b\x01\n" +
+	"\t_metadataB\t\n" +
+	"\a_ttl_ms\"\xcc\x01\n" +
 	"\x0eCommitResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2469,13 +2654,16 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x03 \x01(\x04R\tnextIndex\x12\x1f\n" +
 	"\vcommit_time\x18\x04 \x01(\x03R\n" +
-	"commitTime\"\xb9\x01\n" +
+	"commitTime\x12!\n" +
+	"\fwriter_epoch\x18\x05 \x01(\x04R\vwriterEpoch\x12\x1c\n" +
+	"\tduplicate\x18\x06 \x01(\bR\tduplicate\"\xdc\x01\n" +
 	"\rDeleteRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x1b\n" +
 	"\tcommit_id\x18\x02 \x01(\tR\bcommitId\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12'\n" +
-	"\x0fignores_appends\x18\x04 \x01(\bR\x0eignoresAppendsB\x13\n" +
+	"\x0fignores_appends\x18\x04 \x01(\bR\x0eignoresAppends\x12!\n" +
+	"\fwriter_epoch\x18\x05 \x01(\x04R\vwriterEpochB\x13\n" +
 	"\x11_expected_version\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\bR\adeleted\"^\n" +
@@ -2513,7 +2701,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x11with_commit_times\x18\t \x01(\bR\x0fwithCommitTimesB\r\n" +
 	"\v_from_indexB\r\n" +
 	"\v_last_countB\x10\n" +
-	"\x0e_after_version\"\xa6\x02\n" +
+	"\x0e_after_version\"\xbe\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2526,10 +2714,12 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\bpayloads\x18\a \x03(\fR\bpayloads\x12!\n" +
 	"\fcommit_times\x18\b \x03(\x03R\vcommitTimes\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\t \x01(\x06R\tclusterId\",\n" +
+	"cluster_id\x18\t \x01(\x06R\tclusterId\x12\x16\n" +
+	"\x06closed\x18\n" +
+	" \x01(\bR\x06closed\",\n" +
 	"\vStatRequest\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x01 \x01(\tR\tsessionId\"\xbf\x01\n" +
+	"session_id\x18\x01 \x01(\tR\tsessionId\"\xe0\x02\n" +
 	"\fStatResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2539,7 +2729,15 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\vupdate_time\x18\x04 \x01(\x03R\n" +
 	"updateTime\x12\x18\n" +
 	"\aflushed\x18\x05 \x01(\bR\aflushed\x12\x1a\n" +
-	"\bmetadata\x18\x06 \x01(\fR\bmetadata\"\x80\x01\n" +
+	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x12\x16\n" +
+	"\x06closed\x18\a \x01(\bR\x06closed\x12\x15\n" +
+	"\x06ttl_ms\x18\b \x01(\x04R\x05ttlMs\x12!\n" +
+	"\fwriter_epoch\x18\t \x01(\x04R\vwriterEpoch\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\x12\"\n" +
+	"\n" +
+	"size_bytes\x18\v \x01(\x04H\x00R\tsizeBytes\x88\x01\x01B\r\n" +
+	"\v_size_bytes\"\x80\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2579,7 +2777,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\x84\x06\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xf4\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2598,7 +2796,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x11list_partition_v2\x18\r \x01(\v2 .qcommit.v1.ListPartitionRequestR\x0flistPartitionV2\x12D\n" +
 	"\rdelete_prefix\x18\x0e \x01(\v2\x1f.qcommit.v1.DeletePrefixRequestR\fdeletePrefix\x12\x1d\n" +
 	"\n" +
-	"token_name\x18\x0f \x01(\tR\ttokenName\"H\n" +
+	"token_name\x18\x0f \x01(\tR\ttokenName\x126\n" +
+	"\tcommit_v3\x18\x10 \x01(\v2\x19.qcommit.v1.CommitRequestR\bcommitV3\x126\n" +
+	"\tdelete_v2\x18\x11 \x01(\v2\x19.qcommit.v1.DeleteRequestR\bdeleteV2\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
 	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\xae\x01\n" +
@@ -2629,7 +2829,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"token_name\x18\x04 \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"\x88\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xd2\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.qcommit.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2638,7 +2838,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x05route\x18\x05 \x01(\v2\x11.qcommit.v1.RouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"is_expired\x18\x06 \x01(\bR\tisExpired\x12#\n" +
-	"\rrequired_size\x18\a \x01(\rR\frequiredSize\"\x12\n" +
+	"\rrequired_size\x18\a \x01(\rR\frequiredSize\x12+\n" +
+	"\x11expected_sequence\x18\b \x01(\x04R\x10expectedSequence\x12\x1b\n" +
+	"\tis_fenced\x18\t \x01(\bR\bisFenced\"\x12\n" +
 	"\x10GetRoutesRequest\"\xe3\x01\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -2656,7 +2858,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\torigin_id\x18\x04 \x01(\x06R\boriginId*>\n" +
 	"\tListOrder\x12\x1a\n" +
 	"\x16LIST_ORDER_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11LIST_ORDER_RECENT\x10\x01*\xcc\x03\n" +
+	"\x11LIST_ORDER_RECENT\x10\x01*\xa6\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -2673,7 +2875,10 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\v\x12\x19\n" +
 	"\x15ERROR_CODE_NOT_LEADER\x10\f\x12\x18\n" +
 	"\x14ERROR_CODE_DATA_LOSS\x10\r\x12\x1b\n" +
-	"\x17ERROR_CODE_OUT_OF_ORDER\x10\x0e2\xd0\x04\n" +
+	"\x17ERROR_CODE_OUT_OF_ORDER\x10\x0e\x12\x1c\n" +
+	"\x18ERROR_CODE_WRITER_FENCED\x10\x0f\x12\x1d\n" +
+	"\x19ERROR_CODE_SESSION_CLOSED\x10\x10\x12\x1b\n" +
+	"\x17ERROR_CODE_SEQUENCE_GAP\x10\x112\xd0\x04\n" +
 	"\bSessions\x12A\n" +
 	"\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x010\x01\x12?\n" +
 	"\x06Commit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n" +
@@ -2750,46 +2955,48 @@ var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	10, // 12: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
 	19, // 13: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
 	6,  // 14: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
-	23, // 15: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	32, // 16: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
-	3,  // 17: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	5,  // 18: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	11, // 19: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	13, // 20: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	20, // 21: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	22, // 22: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	29, // 23: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	7,  // 24: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
-	26, // 25: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	29, // 26: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	32, // 27: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	31, // 28: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	1,  // 29: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	31, // 30: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	31, // 31: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	25, // 32: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	2,  // 33: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	4,  // 34: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	6,  // 35: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
-	10, // 36: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	12, // 37: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	14, // 38: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	17, // 39: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	30, // 40: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	27, // 41: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	3,  // 42: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	5,  // 43: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	7,  // 44: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
-	11, // 45: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	13, // 46: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	16, // 47: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	18, // 48: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	32, // 49: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	41, // [41:50] is the sub-list for method output_type
-	32, // [32:41] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 15: qcommit.v1.Request.commit_v3:type_name -> qcommit.v1.CommitRequest
+	4,  // 16: qcommit.v1.Request.delete_v2:type_name -> qcommit.v1.DeleteRequest
+	23, // 17: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	32, // 18: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	3,  // 19: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	5,  // 20: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	11, // 21: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	13, // 22: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	20, // 23: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	22, // 24: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	29, // 25: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	7,  // 26: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
+	26, // 27: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	29, // 28: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	32, // 29: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	31, // 30: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	1,  // 31: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	31, // 32: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	31, // 33: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	25, // 34: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	2,  // 35: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	4,  // 36: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	6,  // 37: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
+	10, // 38: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	12, // 39: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	14, // 40: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	17, // 41: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	30, // 42: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	27, // 43: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	3,  // 44: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	5,  // 45: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	7,  // 46: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
+	11, // 47: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	13, // 48: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	16, // 49: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	18, // 50: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	32, // 51: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -2800,6 +3007,7 @@ func file_qcommit_v1_sessions_proto_init() {
 	file_qcommit_v1_sessions_proto_msgTypes[0].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[2].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[8].OneofWrappers = []any{}
+	file_qcommit_v1_sessions_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
