@@ -807,8 +807,15 @@ type ReadRequest struct {
 	// Allows the node to answer with payloads instead of messages. The Go SDK sets it.
 	AcceptsPayloads bool `protobuf:"varint,8,opt,name=accepts_payloads,json=acceptsPayloads,proto3" json:"accepts_payloads,omitempty"`
 	WithCommitTimes bool `protobuf:"varint,9,opt,name=with_commit_times,json=withCommitTimes,proto3" json:"with_commit_times,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only on a stream. Unless 0, the read does not wait, and asks for later commits of up to this many bytes as pushes.
+	PushCredit   uint32 `protobuf:"varint,10,opt,name=push_credit,json=pushCredit,proto3" json:"push_credit,omitempty"`
+	WithMetadata bool   `protobuf:"varint,11,opt,name=with_metadata,json=withMetadata,proto3" json:"with_metadata,omitempty"`
+	// A page may then start below from_index, to replace the messages that were truncated since known_version.
+	WithTruncations bool `protobuf:"varint,12,opt,name=with_truncations,json=withTruncations,proto3" json:"with_truncations,omitempty"`
+	// With with_truncations: the version as of which the caller has the messages below from_index, or 0 if it has none.
+	KnownVersion  uint64 `protobuf:"varint,13,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -904,6 +911,34 @@ func (x *ReadRequest) GetWithCommitTimes() bool {
 	return false
 }
 
+func (x *ReadRequest) GetPushCredit() uint32 {
+	if x != nil {
+		return x.PushCredit
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetWithMetadata() bool {
+	if x != nil {
+		return x.WithMetadata
+	}
+	return false
+}
+
+func (x *ReadRequest) GetWithTruncations() bool {
+	if x != nil {
+		return x.WithTruncations
+	}
+	return false
+}
+
+func (x *ReadRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Messages   [][]byte               `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
@@ -921,7 +956,14 @@ type ReadResponse struct {
 	// The cluster that assigned the versions. 0 until all its nodes accept a cursor that names it.
 	ClusterId uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The session is closed, so a page without has_more has its last messages.
-	Closed        bool `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`
+	// With with_metadata: the session's metadata, or empty if it has none. A push may omit it if it is unchanged.
+	Metadata []byte `protobuf:"bytes,11,opt,name=metadata,proto3,oneof" json:"metadata,omitempty"`
+	// With with_truncations: the caller must discard its messages from first_index on. Its earlier ones remain valid,
+	// although rewrite_version has changed.
+	Truncated bool `protobuf:"varint,12,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// With with_truncations: the known_version of the next request.
+	KnownVersion  uint64 `protobuf:"varint,13,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1068,326 @@ func (x *ReadResponse) GetClosed() bool {
 	return false
 }
 
+func (x *ReadResponse) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+func (x *ReadResponse) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
+// WatchPrefixRequest asks for the changes of the sessions with a prefix. docs/subscriptions.md has the rules.
+type WatchPrefixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty selects every session.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// That of the last page that the caller has processed. Without one, the watch starts with the existing sessions.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Without a cursor, starts with the changes after the first page instead.
+	SkipExisting bool `protobuf:"varint,3,opt,name=skip_existing,json=skipExisting,proto3" json:"skip_existing,omitempty"`
+	// As in ReadRequest.
+	PushCredit    uint32 `protobuf:"varint,4,opt,name=push_credit,json=pushCredit,proto3" json:"push_credit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPrefixRequest) Reset() {
+	*x = WatchPrefixRequest{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPrefixRequest) ProtoMessage() {}
+
+func (x *WatchPrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPrefixRequest.ProtoReflect.Descriptor instead.
+func (*WatchPrefixRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WatchPrefixRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *WatchPrefixRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *WatchPrefixRequest) GetSkipExisting() bool {
+	if x != nil {
+		return x.SkipExisting
+	}
+	return false
+}
+
+func (x *WatchPrefixRequest) GetPushCredit() uint32 {
+	if x != nil {
+		return x.PushCredit
+	}
+	return 0
+}
+
+type WatchPrefixResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each session's changes arrive in ascending version order.
+	Changes []*SessionChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Cursor  string           `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Some deletes after the previous cursor are no longer known, or a restore has undone changes. Compare what you have
+	// with a list. Every existing session that has changed is still reported.
+	DeletesMissing bool `protobuf:"varint,3,opt,name=deletes_missing,json=deletesMissing,proto3" json:"deletes_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchPrefixResponse) Reset() {
+	*x = WatchPrefixResponse{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPrefixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPrefixResponse) ProtoMessage() {}
+
+func (x *WatchPrefixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPrefixResponse.ProtoReflect.Descriptor instead.
+func (*WatchPrefixResponse) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WatchPrefixResponse) GetChanges() []*SessionChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchPrefixResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *WatchPrefixResponse) GetDeletesMissing() bool {
+	if x != nil {
+		return x.DeletesMissing
+	}
+	return false
+}
+
+// SessionChange is the state of a session after one or more changes. A deleted one has only the first four fields.
+type SessionChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SessionId      string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	UpdateTime     int64                  `protobuf:"varint,3,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
+	Deleted        bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	FirstIndex     uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	NextIndex      uint64                 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	RewriteVersion uint64                 `protobuf:"varint,7,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
+	Closed         bool                   `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SessionChange) Reset() {
+	*x = SessionChange{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionChange) ProtoMessage() {}
+
+func (x *SessionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionChange.ProtoReflect.Descriptor instead.
+func (*SessionChange) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SessionChange) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *SessionChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SessionChange) GetUpdateTime() int64 {
+	if x != nil {
+		return x.UpdateTime
+	}
+	return 0
+}
+
+func (x *SessionChange) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *SessionChange) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *SessionChange) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *SessionChange) GetRewriteVersion() uint64 {
+	if x != nil {
+		return x.RewriteVersion
+	}
+	return 0
+}
+
+func (x *SessionChange) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+// Push continues the responses to the requests with ids. It has the field of their operation.
+type Push struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// It has no payloads.
+	Read          *ReadResponse        `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	WatchPrefix   *WatchPrefixResponse `protobuf:"bytes,3,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Push) Reset() {
+	*x = Push{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Push) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Push) ProtoMessage() {}
+
+func (x *Push) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Push.ProtoReflect.Descriptor instead.
+func (*Push) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Push) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Push) GetRead() *ReadResponse {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *Push) GetWatchPrefix() *WatchPrefixResponse {
+	if x != nil {
+		return x.WatchPrefix
+	}
+	return nil
+}
+
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SessionId     string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -1035,7 +1397,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1409,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1422,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StatRequest) GetSessionId() string {
@@ -1093,7 +1455,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1467,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1480,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatResponse) GetVersion() uint64 {
@@ -1210,7 +1572,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1584,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1597,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -1281,7 +1643,7 @@ type SessionSummary struct {
 
 func (x *SessionSummary) Reset() {
 	*x = SessionSummary{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1655,7 @@ func (x *SessionSummary) String() string {
 func (*SessionSummary) ProtoMessage() {}
 
 func (x *SessionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1668,7 @@ func (x *SessionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSummary.ProtoReflect.Descriptor instead.
 func (*SessionSummary) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SessionSummary) GetSessionId() string {
@@ -1354,7 +1716,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1728,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1741,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListResponse) GetSessions() []*SessionSummary {
@@ -1406,7 +1768,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1780,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1793,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FlushRequest) GetSessionId() string {
@@ -1449,7 +1811,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1823,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1836,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
 }
 
 // ListPartitionRequest lists the sessions of the partition that contains first_hash.
@@ -1494,7 +1856,7 @@ type ListPartitionRequest struct {
 
 func (x *ListPartitionRequest) Reset() {
 	*x = ListPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1868,7 @@ func (x *ListPartitionRequest) String() string {
 func (*ListPartitionRequest) ProtoMessage() {}
 
 func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1881,7 @@ func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListPartitionRequest) GetFirstHash() uint64 {
@@ -1580,7 +1942,7 @@ type ListPartitionResponse struct {
 
 func (x *ListPartitionResponse) Reset() {
 	*x = ListPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1954,7 @@ func (x *ListPartitionResponse) String() string {
 func (*ListPartitionResponse) ProtoMessage() {}
 
 func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1967,7 @@ func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListPartitionResponse) GetSessions() []*SessionSummary {
@@ -1653,7 +2015,7 @@ type FlushPartitionRequest struct {
 
 func (x *FlushPartitionRequest) Reset() {
 	*x = FlushPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +2027,7 @@ func (x *FlushPartitionRequest) String() string {
 func (*FlushPartitionRequest) ProtoMessage() {}
 
 func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +2040,7 @@ func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionRequest.ProtoReflect.Descriptor instead.
 func (*FlushPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FlushPartitionRequest) GetFirstHash() uint64 {
@@ -1698,7 +2060,7 @@ type FlushPartitionResponse struct {
 
 func (x *FlushPartitionResponse) Reset() {
 	*x = FlushPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2072,7 @@ func (x *FlushPartitionResponse) String() string {
 func (*FlushPartitionResponse) ProtoMessage() {}
 
 func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2085,7 @@ func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionResponse.ProtoReflect.Descriptor instead.
 func (*FlushPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FlushPartitionResponse) GetLastHash() uint64 {
@@ -1761,15 +2123,17 @@ type Request struct {
 	// Only from a node: the name of the token whose capacity a forwarded request takes.
 	TokenName string `protobuf:"bytes,15,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// These replace commit and delete if those have a field of docs/writers.md, which a node of 0.4.0 would ignore.
-	CommitV3      *CommitRequest `protobuf:"bytes,16,opt,name=commit_v3,json=commitV3,proto3" json:"commit_v3,omitempty"`
-	DeleteV2      *DeleteRequest `protobuf:"bytes,17,opt,name=delete_v2,json=deleteV2,proto3" json:"delete_v2,omitempty"`
+	CommitV3 *CommitRequest `protobuf:"bytes,16,opt,name=commit_v3,json=commitV3,proto3" json:"commit_v3,omitempty"`
+	DeleteV2 *DeleteRequest `protobuf:"bytes,17,opt,name=delete_v2,json=deleteV2,proto3" json:"delete_v2,omitempty"`
+	// Any node executes this operation, whichever partitions it leads.
+	WatchPrefix   *WatchPrefixRequest `protobuf:"bytes,20,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2145,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2158,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1916,6 +2280,13 @@ func (x *Request) GetDeleteV2() *DeleteRequest {
 	return nil
 }
 
+func (x *Request) GetWatchPrefix() *WatchPrefixRequest {
+	if x != nil {
+		return x.WatchPrefix
+	}
+	return nil
+}
+
 // WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
 // before the deduplication window and the commit ID is unknown, the node answers OUTCOME_UNKNOWN with is_expired.
 type WriteAge struct {
@@ -1930,7 +2301,7 @@ type WriteAge struct {
 
 func (x *WriteAge) Reset() {
 	*x = WriteAge{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2313,7 @@ func (x *WriteAge) String() string {
 func (*WriteAge) ProtoMessage() {}
 
 func (x *WriteAge) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2326,7 @@ func (x *WriteAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAge.ProtoReflect.Descriptor instead.
 func (*WriteAge) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteAge) GetCallMs() uint64 {
@@ -1980,7 +2351,7 @@ type RequestBatch struct {
 	// it leads the partition of first_hash, or knows of a split or of a replica that the route lacks.
 	WatchedRoutes *Routes `protobuf:"bytes,3,opt,name=watched_routes,json=watchedRoutes,proto3" json:"watched_routes,omitempty"`
 	// IDs of long polls and flushes of earlier batches whose responses the client no longer needs. Each still gets one.
-	// A node up to version 0.3.0 ignores them.
+	// A node up to version 0.3.0 ignores them. The ID of a subscription ends that, without an answer.
 	CanceledIds   []uint64 `protobuf:"varint,4,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1988,7 +2359,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2371,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2384,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2049,13 +2420,16 @@ type Response struct {
 	FlushPartition *FlushPartitionResponse `protobuf:"bytes,7,opt,name=flush_partition,json=flushPartition,proto3" json:"flush_partition,omitempty"`
 	Error          *Error                  `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
 	DeletePrefix   *DeletePrefixResponse   `protobuf:"bytes,9,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	WatchPrefix    *WatchPrefixResponse    `protobuf:"bytes,12,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
+	// Pushes with this id follow, until it appears in ended_ids or the client cancels it.
+	IsSubscribed  bool `protobuf:"varint,13,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2441,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2454,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2146,6 +2520,20 @@ func (x *Response) GetDeletePrefix() *DeletePrefixResponse {
 	return nil
 }
 
+func (x *Response) GetWatchPrefix() *WatchPrefixResponse {
+	if x != nil {
+		return x.WatchPrefix
+	}
+	return nil
+}
+
+func (x *Response) GetIsSubscribed() bool {
+	if x != nil {
+		return x.IsSubscribed
+	}
+	return false
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2155,13 +2543,16 @@ type ResponseBatch struct {
 	Routes *Routes `protobuf:"bytes,4,opt,name=routes,proto3" json:"routes,omitempty"`
 	// The answers to watched_routes, with the same first_hash.
 	AnnouncedRoutes []*Route `protobuf:"bytes,5,rep,name=announced_routes,json=announcedRoutes,proto3" json:"announced_routes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A client processes responses, then pushes, and then the IDs of the subscriptions that have ended.
+	Pushes        []*Push  `protobuf:"bytes,10,rep,name=pushes,proto3" json:"pushes,omitempty"`
+	EndedIds      []uint64 `protobuf:"varint,11,rep,packed,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2564,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2577,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2217,6 +2608,20 @@ func (x *ResponseBatch) GetAnnouncedRoutes() []*Route {
 	return nil
 }
 
+func (x *ResponseBatch) GetPushes() []*Push {
+	if x != nil {
+		return x.Pushes
+	}
+	return nil
+}
+
+func (x *ResponseBatch) GetEndedIds() []uint64 {
+	if x != nil {
+		return x.EndedIds
+	}
+	return nil
+}
+
 // Hello is a client's first message in the framed protocol, which the node answers with a ResponseBatch.
 type Hello struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2237,7 +2642,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2654,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2667,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Hello) GetToken() string {
@@ -2330,7 +2735,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2747,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2760,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2429,7 +2834,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2846,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2859,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{32}
 }
 
 // Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive.
@@ -2477,7 +2882,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2894,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2907,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -2562,7 +2967,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2979,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2992,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{30}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -2684,7 +3089,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x13WatchTicketResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\tR\x06ticket\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
-	"expiryTime\"\xf3\x02\n" +
+	"expiryTime\"\x89\x04\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\"\n" +
@@ -2698,10 +3103,16 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"size_limit\x18\a \x01(\rR\tsizeLimit\x12)\n" +
 	"\x10accepts_payloads\x18\b \x01(\bR\x0facceptsPayloads\x12*\n" +
-	"\x11with_commit_times\x18\t \x01(\bR\x0fwithCommitTimesB\r\n" +
+	"\x11with_commit_times\x18\t \x01(\bR\x0fwithCommitTimes\x12\x1f\n" +
+	"\vpush_credit\x18\n" +
+	" \x01(\rR\n" +
+	"pushCredit\x12#\n" +
+	"\rwith_metadata\x18\v \x01(\bR\fwithMetadata\x12)\n" +
+	"\x10with_truncations\x18\f \x01(\bR\x0fwithTruncations\x12#\n" +
+	"\rknown_version\x18\r \x01(\x04R\fknownVersionB\r\n" +
 	"\v_from_indexB\r\n" +
 	"\v_last_countB\x10\n" +
-	"\x0e_after_version\"\xbe\x02\n" +
+	"\x0e_after_version\"\xaf\x03\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2716,7 +3127,38 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\t \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06closed\x18\n" +
-	" \x01(\bR\x06closed\",\n" +
+	" \x01(\bR\x06closed\x12\x1f\n" +
+	"\bmetadata\x18\v \x01(\fH\x00R\bmetadata\x88\x01\x01\x12\x1c\n" +
+	"\ttruncated\x18\f \x01(\bR\ttruncated\x12#\n" +
+	"\rknown_version\x18\r \x01(\x04R\fknownVersionB\v\n" +
+	"\t_metadata\"\x8a\x01\n" +
+	"\x12WatchPrefixRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
+	"\rskip_existing\x18\x03 \x01(\bR\fskipExisting\x12\x1f\n" +
+	"\vpush_credit\x18\x04 \x01(\rR\n" +
+	"pushCredit\"\x8b\x01\n" +
+	"\x13WatchPrefixResponse\x123\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.qcommit.v1.SessionChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +
+	"\x0fdeletes_missing\x18\x03 \x01(\bR\x0edeletesMissing\"\x84\x02\n" +
+	"\rSessionChange\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vupdate_time\x18\x03 \x01(\x03R\n" +
+	"updateTime\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1f\n" +
+	"\vfirst_index\x18\x05 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12'\n" +
+	"\x0frewrite_version\x18\a \x01(\x04R\x0erewriteVersion\x12\x16\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\"\x8a\x01\n" +
+	"\x04Push\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12,\n" +
+	"\x04read\x18\x02 \x01(\v2\x18.qcommit.v1.ReadResponseR\x04read\x12B\n" +
+	"\fwatch_prefix\x18\x03 \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\",\n" +
 	"\vStatRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\"\xe0\x02\n" +
@@ -2777,7 +3219,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xf4\x06\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xb7\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2798,14 +3240,15 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x18\x0f \x01(\tR\ttokenName\x126\n" +
 	"\tcommit_v3\x18\x10 \x01(\v2\x19.qcommit.v1.CommitRequestR\bcommitV3\x126\n" +
-	"\tdelete_v2\x18\x11 \x01(\v2\x19.qcommit.v1.DeleteRequestR\bdeleteV2\"H\n" +
+	"\tdelete_v2\x18\x11 \x01(\v2\x19.qcommit.v1.DeleteRequestR\bdeleteV2\x12A\n" +
+	"\fwatch_prefix\x18\x14 \x01(\v2\x1e.qcommit.v1.WatchPrefixRequestR\vwatchPrefix\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
 	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\xae\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x129\n" +
 	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\x12!\n" +
-	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xe5\x03\n" +
+	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xce\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -2815,12 +3258,17 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x0elist_partition\x18\x06 \x01(\v2!.qcommit.v1.ListPartitionResponseR\rlistPartition\x12K\n" +
 	"\x0fflush_partition\x18\a \x01(\v2\".qcommit.v1.FlushPartitionResponseR\x0eflushPartition\x12'\n" +
 	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12E\n" +
-	"\rdelete_prefix\x18\t \x01(\v2 .qcommit.v1.DeletePrefixResponseR\fdeletePrefix\"\xea\x01\n" +
+	"\rdelete_prefix\x18\t \x01(\v2 .qcommit.v1.DeletePrefixResponseR\fdeletePrefix\x12B\n" +
+	"\fwatch_prefix\x18\f \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\x12#\n" +
+	"\ris_subscribed\x18\r \x01(\bR\fisSubscribed\"\xb1\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\x12<\n" +
-	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutesJ\x04\b\x02\x10\x03R\freplica_acks\"\xc1\x01\n" +
+	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutes\x12(\n" +
+	"\x06pushes\x18\n" +
+	" \x03(\v2\x10.qcommit.v1.PushR\x06pushes\x12\x1b\n" +
+	"\tended_ids\x18\v \x03(\x04R\bendedIdsJ\x04\b\x02\x10\x03R\freplica_acks\"\xc1\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
 	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\x12!\n" +
@@ -2903,7 +3351,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ListOrder)(0),                 // 0: qcommit.v1.ListOrder
 	(ErrorCode)(0),                 // 1: qcommit.v1.ErrorCode
@@ -2917,86 +3365,96 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*WatchTicketResponse)(nil),    // 9: qcommit.v1.WatchTicketResponse
 	(*ReadRequest)(nil),            // 10: qcommit.v1.ReadRequest
 	(*ReadResponse)(nil),           // 11: qcommit.v1.ReadResponse
-	(*StatRequest)(nil),            // 12: qcommit.v1.StatRequest
-	(*StatResponse)(nil),           // 13: qcommit.v1.StatResponse
-	(*ListRequest)(nil),            // 14: qcommit.v1.ListRequest
-	(*SessionSummary)(nil),         // 15: qcommit.v1.SessionSummary
-	(*ListResponse)(nil),           // 16: qcommit.v1.ListResponse
-	(*FlushRequest)(nil),           // 17: qcommit.v1.FlushRequest
-	(*FlushResponse)(nil),          // 18: qcommit.v1.FlushResponse
-	(*ListPartitionRequest)(nil),   // 19: qcommit.v1.ListPartitionRequest
-	(*ListPartitionResponse)(nil),  // 20: qcommit.v1.ListPartitionResponse
-	(*FlushPartitionRequest)(nil),  // 21: qcommit.v1.FlushPartitionRequest
-	(*FlushPartitionResponse)(nil), // 22: qcommit.v1.FlushPartitionResponse
-	(*Request)(nil),                // 23: qcommit.v1.Request
-	(*WriteAge)(nil),               // 24: qcommit.v1.WriteAge
-	(*RequestBatch)(nil),           // 25: qcommit.v1.RequestBatch
-	(*Response)(nil),               // 26: qcommit.v1.Response
-	(*ResponseBatch)(nil),          // 27: qcommit.v1.ResponseBatch
-	(*Hello)(nil),                  // 28: qcommit.v1.Hello
-	(*Error)(nil),                  // 29: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 30: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 31: qcommit.v1.Route
-	(*Routes)(nil),                 // 32: qcommit.v1.Routes
+	(*WatchPrefixRequest)(nil),     // 12: qcommit.v1.WatchPrefixRequest
+	(*WatchPrefixResponse)(nil),    // 13: qcommit.v1.WatchPrefixResponse
+	(*SessionChange)(nil),          // 14: qcommit.v1.SessionChange
+	(*Push)(nil),                   // 15: qcommit.v1.Push
+	(*StatRequest)(nil),            // 16: qcommit.v1.StatRequest
+	(*StatResponse)(nil),           // 17: qcommit.v1.StatResponse
+	(*ListRequest)(nil),            // 18: qcommit.v1.ListRequest
+	(*SessionSummary)(nil),         // 19: qcommit.v1.SessionSummary
+	(*ListResponse)(nil),           // 20: qcommit.v1.ListResponse
+	(*FlushRequest)(nil),           // 21: qcommit.v1.FlushRequest
+	(*FlushResponse)(nil),          // 22: qcommit.v1.FlushResponse
+	(*ListPartitionRequest)(nil),   // 23: qcommit.v1.ListPartitionRequest
+	(*ListPartitionResponse)(nil),  // 24: qcommit.v1.ListPartitionResponse
+	(*FlushPartitionRequest)(nil),  // 25: qcommit.v1.FlushPartitionRequest
+	(*FlushPartitionResponse)(nil), // 26: qcommit.v1.FlushPartitionResponse
+	(*Request)(nil),                // 27: qcommit.v1.Request
+	(*WriteAge)(nil),               // 28: qcommit.v1.WriteAge
+	(*RequestBatch)(nil),           // 29: qcommit.v1.RequestBatch
+	(*Response)(nil),               // 30: qcommit.v1.Response
+	(*ResponseBatch)(nil),          // 31: qcommit.v1.ResponseBatch
+	(*Hello)(nil),                  // 32: qcommit.v1.Hello
+	(*Error)(nil),                  // 33: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 34: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 35: qcommit.v1.Route
+	(*Routes)(nil),                 // 36: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
-	0,  // 0: qcommit.v1.ListRequest.order:type_name -> qcommit.v1.ListOrder
-	15, // 1: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	0,  // 2: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
-	15, // 3: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	2,  // 4: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
-	4,  // 5: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
-	10, // 6: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
-	12, // 7: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
-	19, // 8: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
-	21, // 9: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
-	24, // 10: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
-	2,  // 11: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
-	10, // 12: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
-	19, // 13: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
-	6,  // 14: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
-	2,  // 15: qcommit.v1.Request.commit_v3:type_name -> qcommit.v1.CommitRequest
-	4,  // 16: qcommit.v1.Request.delete_v2:type_name -> qcommit.v1.DeleteRequest
-	23, // 17: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	32, // 18: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
-	3,  // 19: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	5,  // 20: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	11, // 21: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	13, // 22: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	20, // 23: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	22, // 24: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	29, // 25: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	7,  // 26: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
-	26, // 27: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	29, // 28: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	32, // 29: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	31, // 30: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	1,  // 31: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	31, // 32: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	31, // 33: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	25, // 34: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	2,  // 35: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	4,  // 36: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	6,  // 37: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
-	10, // 38: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	12, // 39: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	14, // 40: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	17, // 41: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	30, // 42: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	27, // 43: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	3,  // 44: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	5,  // 45: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	7,  // 46: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
-	11, // 47: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	13, // 48: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	16, // 49: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	18, // 50: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	32, // 51: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	14, // 0: qcommit.v1.WatchPrefixResponse.changes:type_name -> qcommit.v1.SessionChange
+	11, // 1: qcommit.v1.Push.read:type_name -> qcommit.v1.ReadResponse
+	13, // 2: qcommit.v1.Push.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
+	0,  // 3: qcommit.v1.ListRequest.order:type_name -> qcommit.v1.ListOrder
+	19, // 4: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	0,  // 5: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
+	19, // 6: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	2,  // 7: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
+	4,  // 8: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
+	10, // 9: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
+	16, // 10: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
+	23, // 11: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
+	25, // 12: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
+	28, // 13: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
+	2,  // 14: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
+	10, // 15: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
+	23, // 16: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
+	6,  // 17: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
+	2,  // 18: qcommit.v1.Request.commit_v3:type_name -> qcommit.v1.CommitRequest
+	4,  // 19: qcommit.v1.Request.delete_v2:type_name -> qcommit.v1.DeleteRequest
+	12, // 20: qcommit.v1.Request.watch_prefix:type_name -> qcommit.v1.WatchPrefixRequest
+	27, // 21: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	36, // 22: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	3,  // 23: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	5,  // 24: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	11, // 25: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	17, // 26: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	24, // 27: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	26, // 28: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	33, // 29: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	7,  // 30: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
+	13, // 31: qcommit.v1.Response.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
+	30, // 32: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	33, // 33: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	36, // 34: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	35, // 35: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	15, // 36: qcommit.v1.ResponseBatch.pushes:type_name -> qcommit.v1.Push
+	1,  // 37: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	35, // 38: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	35, // 39: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	29, // 40: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	2,  // 41: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	4,  // 42: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	6,  // 43: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
+	10, // 44: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	16, // 45: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	18, // 46: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	21, // 47: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	34, // 48: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	31, // 49: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	3,  // 50: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	5,  // 51: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	7,  // 52: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
+	11, // 53: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	17, // 54: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	20, // 55: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	22, // 56: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	36, // 57: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	49, // [49:58] is the sub-list for method output_type
+	40, // [40:49] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -3007,14 +3465,15 @@ func file_qcommit_v1_sessions_proto_init() {
 	file_qcommit_v1_sessions_proto_msgTypes[0].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[2].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[8].OneofWrappers = []any{}
-	file_qcommit_v1_sessions_proto_msgTypes[11].OneofWrappers = []any{}
+	file_qcommit_v1_sessions_proto_msgTypes[9].OneofWrappers = []any{}
+	file_qcommit_v1_sessions_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
