@@ -36,7 +36,7 @@ type routerSet struct {
 func newRouterSet(options Options, directory *routing.Directory) *routerSet {
 	gatewayOptions := router.Options{
 		Runtime: options.Runtime, Transport: options.Transport, CheckPeer: options.CheckPeer,
-		GetRoutes: options.GetRoutes,
+		GetRoutes: options.GetRoutes, IgnoresCredits: true,
 	}
 	entryOptions, gatewaySeed := gatewayOptions, uint32(options.Runtime.Uint64())|1
 	entryOptions.GetRoutes = func() *pb.Routes { return directory.SelectRoutes(gatewaySeed) }

@@ -13,6 +13,8 @@ type attempt struct {
 	id        uint64
 	stream    *stream
 	startTime time.Duration
+	// credits counts the attempt if it is a write, and is nil otherwise.
+	credits *creditWindow
 	// precedingCommitIDs orders a write after the earlier calls of its queue.
 	precedingCommitIDs []string
 	// isSent is false while the attempt waits in its stream and cannot have reached the node.
@@ -71,6 +73,9 @@ func (call *call) endAttemptLocked() {
 	call.state = callWaiting
 	call.attempt.stream.inFlightCount--
 	call.queue.inFlightCount--
+	if call.attempt.credits != nil {
+		call.attempt.credits.writeCount--
+	}
 }
 
 // abandonAttemptLocked ends an attempt that has no response.
@@ -90,7 +95,14 @@ func (call *call) abandonAttemptLocked() {
 func (d *dispatcher) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		if call := d.pending.findAttempt(response.Id); call != nil {
+			credits := call.attempt.credits
+			if credits == nil || d.options.IgnoresCredits {
+				d.handleResponseLocked(call, response)
+				continue
+			}
+			credits.addResponse(response)
 			d.handleResponseLocked(call, response)
+			d.spendCreditsLocked(credits)
 		}
 	}
 	for _, route := range batch.AnnouncedRoutes {

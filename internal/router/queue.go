@@ -34,6 +34,8 @@ type queue struct {
 	lastError *pb.Error
 	// isDelayed is set while a timer will resume the queue, and isWaitingForLeader while a partition will.
 	isDelayed, isWaitingForLeader bool
+	// isWaitingForCredit is set while the queue is in a creditWindow's waitingQueues.
+	isWaitingForCredit bool
 }
 
 func (q *queue) isSuspended() bool { return q.isDelayed || q.isWaitingForLeader }
@@ -94,18 +96,15 @@ func (q *queue) getPrecedingCommitIDs(index int) (commitIDs []string, ok bool) {
 // dequeueLocked removes and completes q.calls[index].
 func (d *dispatcher) dequeueLocked(q *queue, index int) {
 	call := q.calls[index]
-	if index == 0 {
-		q.calls[0], q.calls = nil, q.calls[1:]
-	} else {
-		q.calls = slices.Delete(q.calls, index, index+1)
-	}
+	copy(q.calls[1:], q.calls[:index]) // Calls end near the front, also of a long queue.
+	q.calls[0], q.calls = nil, q.calls[1:]
 	if index < q.sendIndex {
 		q.sendIndex--
 	}
 	if len(q.calls) == 0 && d.isQueuedBySession(call) {
 		delete(d.writeQueues, call.sessionID)
 	}
-	if len(q.calls) == 0 && !q.isSuspended() {
+	if len(q.calls) == 0 && !q.isSuspended() && !q.isWaitingForCredit {
 		d.freeQueues = append(d.freeQueues, q)
 	}
 	d.completeLocked(call)
@@ -143,6 +142,9 @@ func (d *dispatcher) sendLocked(q *queue) {
 			d.waitForLeaderLocked(target, q, now)
 			return
 		}
+		if !target.credits.checkCredit(q, call) {
+			return
+		}
 		if target.sendAllowance != unlimited {
 			target.sendAllowance--
 		}
@@ -151,6 +153,10 @@ func (d *dispatcher) sendLocked(q *queue) {
 		q.inFlightCount++
 		d.startAttemptLocked(call, s, now)
 		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
+		if call.isWrite() {
+			call.attempt.credits = &target.credits
+			target.credits.writeCount++
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type Options struct {
 	Transport Transport
 	// CheckPeer, if set, requires GetRoutes. It precedes each direct connection for requests, which its error fails.
 	CheckPeer func(ctx context.Context, address string) error
+	// IgnoresCredits is for a node. It forwards the requests of many tokens, and its pools bound those of each.
+	IgnoresCredits bool
 
 	// client.Options describes the fields below.
 	Endpoints        []string

@@ -33,6 +33,7 @@ type partition struct {
 	waitingQueues []*queue
 	// backoffID changes to cancel the timers of a backoff.
 	backoffID int
+	credits   creditWindow
 }
 
 func (p *partition) containsHash(hash uint64) bool { return hash >= p.firstHash && hash <= p.lastHash }

@@ -29,12 +29,19 @@ func (d *dispatcher) sweepLocked() {
 	for _, s := range d.streams.ordered {
 		s.checkSilenceLocked(now)
 	}
-	for _, call := range d.pending.filter(func(call *call) bool { return d.getInterruption(call, now) != nil }) {
-		if cause := d.getInterruption(call, now); cause != nil {
+	for _, call := range d.pending.filter(func(call *call) bool {
+		return call.isCreditOverdue(now) || d.getInterruption(call, now) != nil
+	}) {
+		if call.isCreditOverdue(now) {
+			d.failLocked(call, newCreditError())
+		} else if cause := d.getInterruption(call, now); cause != nil {
 			d.abortLocked(call, cause)
 		}
 	}
 	d.handleOverdueCallsLocked(now)
+	for _, target := range d.partitions {
+		d.spendCreditsLocked(&target.credits) // An attempt that has ended without a response has returned its credit.
+	}
 	d.scheduleSweepLocked()
 }
 

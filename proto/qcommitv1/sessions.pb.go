@@ -2420,7 +2420,10 @@ type Response struct {
 	FlushPartition *FlushPartitionResponse `protobuf:"bytes,7,opt,name=flush_partition,json=flushPartition,proto3" json:"flush_partition,omitempty"`
 	Error          *Error                  `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
 	DeletePrefix   *DeletePrefixResponse   `protobuf:"bytes,9,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
-	WatchPrefix    *WatchPrefixResponse    `protobuf:"bytes,12,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
+	// For a commit or delete: the partition is overloaded, and the client should not replace this write with another
+	// one. docs/sdk-rules.md has the rules. A node up to version 0.4.0 never sets it.
+	WithholdsCredit bool                 `protobuf:"varint,15,opt,name=withholds_credit,json=withholdsCredit,proto3" json:"withholds_credit,omitempty"`
+	WatchPrefix     *WatchPrefixResponse `protobuf:"bytes,12,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
 	// Pushes with this id follow, until it appears in ended_ids or the client cancels it.
 	IsSubscribed  bool `protobuf:"varint,13,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2518,6 +2521,13 @@ func (x *Response) GetDeletePrefix() *DeletePrefixResponse {
 		return x.DeletePrefix
 	}
 	return nil
+}
+
+func (x *Response) GetWithholdsCredit() bool {
+	if x != nil {
+		return x.WithholdsCredit
+	}
+	return false
 }
 
 func (x *Response) GetWatchPrefix() *WatchPrefixResponse {
@@ -3248,7 +3258,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x129\n" +
 	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\x12!\n" +
-	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xce\x04\n" +
+	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xf9\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -3258,7 +3268,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x0elist_partition\x18\x06 \x01(\v2!.qcommit.v1.ListPartitionResponseR\rlistPartition\x12K\n" +
 	"\x0fflush_partition\x18\a \x01(\v2\".qcommit.v1.FlushPartitionResponseR\x0eflushPartition\x12'\n" +
 	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12E\n" +
-	"\rdelete_prefix\x18\t \x01(\v2 .qcommit.v1.DeletePrefixResponseR\fdeletePrefix\x12B\n" +
+	"\rdelete_prefix\x18\t \x01(\v2 .qcommit.v1.DeletePrefixResponseR\fdeletePrefix\x12)\n" +
+	"\x10withholds_credit\x18\x0f \x01(\bR\x0fwithholdsCredit\x12B\n" +
 	"\fwatch_prefix\x18\f \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\x12#\n" +
 	"\ris_subscribed\x18\r \x01(\bR\fisSubscribed\"\xb1\x02\n" +
 	"\rResponseBatch\x122\n" +

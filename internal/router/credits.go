@@ -1,0 +1,89 @@
+package router
+
+import (
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// creditWindow bounds the writes in flight to a partition whose leader has been overloaded. The excess waits here,
+// where it costs the node nothing and cannot end with an unknown outcome. docs/sdk-rules.md has the rules.
+type creditWindow struct {
+	// limit is 0 until a node withholds credit. It then bounds writeCount, which counts the attempts in flight.
+	limit, writeCount int
+	// waitingQueues is in arrival order, and may have queues that no longer have an unsent call.
+	waitingQueues []*queue
+	// isSpending is set while a queue from waitingQueues has its turn.
+	isSpending bool
+}
+
+func (w *creditWindow) hasCredit() bool { return w.limit == 0 || w.writeCount < w.limit }
+
+// addResponse precedes the end of the answered attempt, which is a write.
+func (w *creditWindow) addResponse(response *pb.Response) {
+	switch {
+	case response.WithholdsCredit || isOverload(response.Error):
+		if w.hasCredit() {
+			w.limit = w.writeCount
+		}
+		w.limit = max(1, w.limit-1)
+	case w.limit > 0:
+		w.limit++
+	}
+}
+
+// needsCredit is true for a short read too, which takes no credit. It would otherwise be served in full during an
+// overload, at the cost of the writes. A write with an unknown outcome can no longer be refused.
+func (call *call) needsCredit() bool {
+	if call.isWrite() {
+		return !call.isOutcomeUnknown
+	}
+	return call.sessionID != "" && call.getWaitDuration() == 0
+}
+
+// getTimeoutQuarter returns a quarter of the timeout of call.
+func (call *call) getTimeoutQuarter() time.Duration { return (call.deadline - call.startTime) / 4 }
+
+// checkCredit reports whether call, the next one of q, may be sent. Otherwise it makes q wait.
+func (w *creditWindow) checkCredit(q *queue, call *call) (maySend bool) {
+	if w.hasCredit() && (len(w.waitingQueues) == 0 || w.isSpending) || !call.needsCredit() {
+		return true
+	}
+	if !q.isWaitingForCredit {
+		q.isWaitingForCredit, w.waitingQueues = true, append(w.waitingQueues, q)
+	}
+	return false
+}
+
+// spendCreditsLocked sends waiting calls while w has credit.
+func (d *dispatcher) spendCreditsLocked(w *creditWindow) {
+	for len(w.waitingQueues) > 0 {
+		q := w.waitingQueues[0]
+		if len(q.calls) > 0 && !w.hasCredit() {
+			return
+		}
+		// In a lasting overload, arrival order would send each call just before its deadline.
+		if len(q.calls) > 0 && d.runtime.Elapsed()-q.calls[0].startTime >= 2*q.calls[0].getTimeoutQuarter() {
+			last := len(w.waitingQueues) - 1
+			q, w.waitingQueues[last], w.waitingQueues = w.waitingQueues[last], nil, w.waitingQueues[:last]
+		} else {
+			w.waitingQueues[0], w.waitingQueues = nil, w.waitingQueues[1:]
+		}
+		q.isWaitingForCredit, w.isSpending = false, true
+		d.advanceLocked(q)
+		w.isSpending = false
+	}
+}
+
+// isCreditOverdue reports whether call waits for credit with too little time left for a certain response.
+func (call *call) isCreditOverdue(now time.Duration) bool {
+	return call.state == callWaiting && now >= call.deadline-call.getTimeoutQuarter() &&
+		call.queue.isWaitingForCredit && call.needsCredit()
+}
+
+func newCreditError() error {
+	details := newUnavailableError("the partition's leader is overloaded, and has granted no credit for the request")
+	details.RetryAfterMs = uint32(timeouts.OverloadRetryDelay.Milliseconds())
+	return NewRequestError(details)
+}
