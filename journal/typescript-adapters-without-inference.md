@@ -25,8 +25,8 @@ its appends. The receipt is a *view*: the session's version, and the digests of 
 compare-and-swap on its view, which also keeps it from recreating a deleted session. A compaction gets no receipt, so it is accepted
 only if its context has one view. `resumeToken` is a serialized view.
 
-Call IDs remain in three checks, and never select among runs. An unanswered call shows that a run has paused. A compaction is refused
-unless its context has decided a call of that pause and no other. The result of a run's own call, which an earlier attempt to resume
+Call IDs remain in three checks, and never select among runs. An unanswered call shows that a run has paused, after which only a receipt or
+the token identifies it. A compaction without a token is refused if its context has decided a stored call that has no result. The result of a run's own call, which an earlier attempt to resume
 has stored, is not kept as another writer's item.
 
 ### What cannot be decided
@@ -34,8 +34,11 @@ has stored, is not kept as another writer's item.
 - Two pauses share a `RunContext`, both have a rejection, and one state is serialized and resumed. Either run sends the same requests, so
   the compaction is refused. This was one of the three cases of the known issue `resumed-run-skips-compaction`.
 - A failed run looks like a slow one. So a context that is reused after a failure compacts only if both runs have read the same history.
-- A state that resumes in the `RunContext` object of another unfinished run can send the same requests as that run. Refusing them would
-  also refuse a live `RunState` that resumes after a rejection. This is the known issue `foreign-run-context-removes-question`.
+- A state that resumes in the `RunContext` object of another paused run sends the same requests as that run's live `RunState` after a
+  rejection. Accepting them removed the other run's question, so both are refused now, and the live state needs its token too.
+- A state that resumes in the object of a failed run sends the requests of that run's retry, and of any run that has not paused. These are
+  accepted, because refusing them would refuse every compaction. Appending the summary and removing the items only at the next receipt
+  would keep the bytes, but the runner would still hide them from the model. That was not built.
 
 ### Wrong guesses
 

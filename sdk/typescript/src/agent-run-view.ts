@@ -27,6 +27,9 @@ function computeDigest(content: Buffer | string): string {
  * the view accounts for each change of the session up to that version.
  */
 export class RunView {
+  /** False from a pause until the run's next receipt, because any serialized state can resume in its RunContext. */
+  isIdentifiedByContext = true;
+
   private constructor(private state: ViewState) {}
 
   static fromHistory({ version, rewriteVersion, firstIndex, nextIndex }: History): RunView {

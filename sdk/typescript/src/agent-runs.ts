@@ -61,20 +61,27 @@ export class OpenRuns {
     return [...new Set([...views].map((view) => view.formatToken(this.sessionId)))];
   }
 
+  /** Returns the view of an append without a receipt. Its state was serialized, so only `resumeToken` identifies it. */
+  findResumedView(runContext: RunContext): RunView | undefined {
+    const view = this.findView(runContext);
+    if (view === this.#tokenView) return view;
+    for (const openView of this.#getViews(runContext)) openView.isIdentifiedByContext = false;
+    return undefined;
+  }
+
   /**
    * Returns whether a request with `runContext` can come from another run than that of `view`, because an application
-   * can resume any RunState in any RunContext. A paused run continues only with a decision for one of its calls.
+   * can resume any RunState in any RunContext. A decision for a stored call shows such a resumption.
    */
   isAmbiguous(runContext: RunContext, view: RunView, storedItems: (AgentInputItem | undefined)[]): boolean {
     if (view === this.#tokenView) return false;
-    const ownIds = new Set(findDecidedIds(runContext, view.pendingCalls));
-    if (view.pendingCalls.length > 0 && ownIds.size === 0) return true;
-    return findDecidedIds(runContext, findPendingCalls(storedItems)).some((callId) => !ownIds.delete(callId));
+    return !view.isIdentifiedByContext || findDecidedIds(runContext, findPendingCalls(storedItems)).length > 0;
   }
 
   /** Records that the run of `view` has stored `items`, with which it may have paused or ended. */
   recordItems(runContext: RunContext, view: RunView, items: AgentInputItem[], isCompaction = false): void {
     view.recordCalls(items, isCompaction);
+    view.isIdentifiedByContext = view.pendingCalls.length === 0;
     const views = this.#getViews(runContext).add(view);
     if (view.pendingCalls.length === 0 && hasModelOutput(items)) views.delete(view);
   }

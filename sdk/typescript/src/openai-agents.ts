@@ -142,7 +142,7 @@ export class QcommitSession
     ownership: object | null,
     runContext?: RunContext,
   ): Promise<void> {
-    const view = ownership instanceof RunView ? ownership : runContext && this.#runs.findView(runContext);
+    const view = ownership instanceof RunView ? ownership : runContext && this.#runs.findResumedView(runContext);
     await runInCall({ session: this, view, isRead: false }, () => this.addItems(items, runContext));
     if (runContext && view) this.#runs.recordItems(runContext, view, items);
   }

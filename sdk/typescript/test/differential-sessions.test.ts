@@ -121,7 +121,7 @@ async function recordConversation(seed: number, openSession: SessionFactory): Pr
       for (const call of state.getInterruptions().slice(0, 1 + random.drawInteger(2))) {
         state[random.drawElement(["approve", "reject"])](call);
       }
-      result = await runAgent(state, mode === "live" ? undefined : result.runContext);
+      result = await runAgent(state, result.runContext);
     }
     const method = random.drawElement(["popItem", "clearSession", "getItems", "getItems", "getItems"]);
     events.push(await (await openSession(sessionRandom))[method]());

@@ -215,11 +215,32 @@ test("compacts after a rejected approval", async () => {
   const { session } = await createSessions();
   const tools = [createAgent([]).asTool({ toolName: "pay", toolDescription: "pay", needsApproval: true })];
   const agent = createAgent([[createCall("pay")], [summary, assistantMessage("reply")]], tools);
-  const { state } = await runner.run(agent, "question", { session });
+  const { state, runContext } = await runner.run(agent, "question", { session });
   for (const interruption of state.getInterruptions()) state.reject(interruption);
-  await runner.run(agent, state, { session });
+  const resumeToken = session.getResumeToken(runContext);
+  await runner.run(agent, state, {
+    session: new QcommitSession(cluster.client, await session.getSessionId(), { resumeToken }),
+  });
   expect(await session.getItems()).toEqual([summary, reply]);
 });
+
+test.each(["approve", "reject"] as const)(
+  "a state does not pass for the pause of its RunContext: %s",
+  async (decision) => {
+    const { session } = await createSessions();
+    const agent = createAgent(
+      [[createCall("pay")], [createCall("pay")], [summary, assistantMessage("reply")]],
+      approvalTools,
+    );
+    const oldRun = await runner.run(agent, "old question", { session });
+    await session.clearSession();
+    const laterRun = await runner.run(agent, [user("later question")], { session });
+    const state = await RunState.fromStringWithContext(agent, oldRun.state.toString(), laterRun.runContext);
+    for (const interruption of state.getInterruptions()) state[decision](interruption);
+    await expect(runner.run(agent, state, { session })).rejects.toThrow("resumeToken");
+    expect(await session.getItems()).toContainEqual(user("later question"));
+  },
+);
 
 const mcpRequest = {
   type: "hosted_tool_call",
@@ -407,7 +428,7 @@ describe.each<[string, AgentOutputItem[]]>([
       for (const interruption of state.getInterruptions()) state[rejects ? "reject" : "approve"](interruption);
     }
     const run = runner.run(agent, pausedRun.state, { session });
-    const isAmbiguous = sharesContext || name === "pauses with the same call ID";
+    const isAmbiguous = sharesContext || rejects || name === "pauses with the same call ID";
     const isRefused = deletes || otherOutput.includes(otherSummary) || isAmbiguous;
     if (isRefused) await expect(run).rejects.toThrow(HistoryChangedError);
     else expect(await run.then(() => session.getItems())).toContainEqual(summary);
@@ -513,8 +534,7 @@ describe.each(["pay", "nested"])("sequential runs with one RunContext and a reje
     const agent = createAgent([[createCall(toolName)], finalOutput], [...approvalTools, agentTool]);
     const { state } = await runner.run(agent, "second question", { session, context });
     for (const interruption of state.getInterruptions()) state.reject(interruption);
-    // A rejection inside an agent tool names no stored call.
-    const resumeToken = toolName === "nested" && compacts ? session.getResumeToken(context) : undefined;
+    const resumeToken = session.getResumeToken(context);
     const resumedSession = new QcommitSession(cluster.client, await session.getSessionId(), { resumeToken });
     await runner.run(agent, state, { session: resumedSession });
     if (compacts) expect(await session.getItems()).toEqual([otherSummary, reply]);
@@ -618,7 +638,7 @@ describe.each(["addItems", "getItems"])("a subclass that trims the history in %s
   );
 
   test.each(cases)("behaves like MemorySession: %o", async ({ method, keptCount }) => {
-    async function recordHistories(session: MemorySession | QcommitSession) {
+    function addTrimming(session: MemorySession | QcommitSession, readCount = 0) {
       const [getItems, addItems] = [session.getItems.bind(session), session.addItems.bind(session)];
       async function trimHistory() {
         const items = await getItems();
@@ -629,27 +649,37 @@ describe.each(["addItems", "getItems"])("a subclass that trims the history in %s
         else await session.clearSession();
         await addItems(keptItems);
       }
-      let readCount = 0;
       session.getItems = async () => {
         if (overriddenMethod === "getItems" && readCount++ === 0) await trimHistory();
         return getItems();
       };
       if (overriddenMethod === "addItems")
         session.addItems = (items: AgentInputItem[]) => addItems(items).then(trimHistory);
+      return session;
+    }
+    async function recordHistories(openSession: (resumeToken?: string) => Promise<MemorySession | QcommitSession>) {
       const histories: AgentInputItem[][] = [];
       for (const prefix of [[], [], [], [summary]]) {
         const call = { ...createCall("pay"), callId: `call-${histories.length}` };
         const agent = createAgent([[call], [...prefix, assistantMessage("reply")]], approvalTools);
-        const { state } = await runner.run(agent, "question", { session });
+        const session = addTrimming(await openSession());
+        const { state, runContext } = await runner.run(agent, "question", { session });
         for (const interruption of state.getInterruptions()) state.reject(interruption);
-        await runner.run(agent, state, { session });
-        histories.push(await getItems());
-        readCount = 0;
+        const resumeToken = "getResumeToken" in session ? session.getResumeToken(runContext) : undefined;
+        await runner.run(agent, state, { session: addTrimming(await openSession(resumeToken), 1) });
+        histories.push(await (await openSession()).getItems());
       }
       return histories;
     }
-    const expected = await recordHistories(new MemorySession());
-    expect(await recordHistories(new QcommitSession(cluster.client, randomUUID()))).toEqual(expected);
+    const sessionId = randomUUID();
+    let memorySession = new MemorySession();
+    const expected = await recordHistories(async () => {
+      const initialItems = await MemorySession.prototype.getItems.call(memorySession);
+      return (memorySession = new MemorySession({ initialItems }));
+    });
+    const openSession = (resumeToken?: string) =>
+      Promise.resolve(new QcommitSession(cluster.client, sessionId, { resumeToken }));
+    expect(await recordHistories(openSession)).toEqual(expected);
   });
 });
 
