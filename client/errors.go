@@ -6,7 +6,7 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// Error has the details of a failed request: Code, Message, RetryAfterMs and CurrentVersion.
+// Error has the details of a failed request: Code, Message, RetryAfterMs, CurrentVersion and IsFenced.
 // Get it with errors.As.
 type Error = pb.Error
 
@@ -25,6 +25,9 @@ var (
 	ErrStoreUnavailable error = router.CodeError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE)
 	ErrOutcomeUnknown   error = router.CodeError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
 	ErrDataLoss         error = router.CodeError(pb.ErrorCode_ERROR_CODE_DATA_LOSS)
+	ErrWriterFenced     error = router.CodeError(pb.ErrorCode_ERROR_CODE_WRITER_FENCED)
+	ErrSessionClosed    error = router.CodeError(pb.ErrorCode_ERROR_CODE_SESSION_CLOSED)
+	ErrSequenceGap      error = router.CodeError(pb.ErrorCode_ERROR_CODE_SEQUENCE_GAP)
 )
 
 // ErrClosed is also matched by the error of a request that Close interrupted, as the context's

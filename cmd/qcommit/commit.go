@@ -25,6 +25,7 @@ type commitFlags struct {
 	metadata       string
 	clearsMetadata bool
 	encoding       messagetext.Encoding
+	writerFlags
 }
 
 func newCommitCommand() *cobra.Command {
@@ -36,6 +37,7 @@ func newCommitCommand() *cobra.Command {
 			"each line of --file or of standard input is one.",
 		Example: `  qcommit commit chat/1 '{"role":"user","content":"Hello"}'
   qcommit commit chat/1 --truncate-from 0 --expected-version 7 < summary.jsonl
+  qcommit commit turn/1 --empty --acquire-writer --ttl 24h
   qcommit commit chat/1 --empty --trim-before 100
   qcommit commit chat/1 --empty --metadata '{"title":"Trip to Oslo"}'`,
 		Args: withUsageHint(cobra.MinimumNArgs(1)),
@@ -45,7 +47,7 @@ func newCommitCommand() *cobra.Command {
 	command.Annotations[cli.DataArgumentsAnnotation] = ""
 	command.Flags().StringVar(&flags.file, "file", "", "read one message per line from this file; - is standard input")
 	command.Flags().BoolVar(&flags.isEmpty, "empty", false,
-		"commit no messages: only create, truncate or trim the session, or change its metadata")
+		"commit no messages: only create the session, or apply the other flags")
 	command.Flags().Var(&flags.encoding, "encoding",
 		"form of each message (default text for arguments, json for lines)")
 	command.Flags().StringVar(&flags.commitID, "commit-id", "",
@@ -56,6 +58,7 @@ func newCommitCommand() *cobra.Command {
 	command.Flags().Uint64("trim-before", 0, "also remove the messages before this index")
 	command.Flags().StringVar(&flags.metadata, "metadata", "", "replace the session's metadata with this `JSON` value")
 	command.Flags().BoolVar(&flags.clearsMetadata, "clear-metadata", false, "remove the session's metadata")
+	flags.registerWriterFlags(command)
 	command.MarkFlagsMutuallyExclusive("metadata", "clear-metadata")
 	return command
 }
@@ -69,21 +72,28 @@ func (f *commitFlags) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	request := &client.CommitRequest{
+		SessionId: arguments[0], Messages: messages, CommitId: f.commitID, Metadata: metadata,
+		ExpectedVersion: getOptionalUint64(command, "expected-version"),
+		TruncateFrom:    getOptionalUint64(command, "truncate-from"),
+		TrimBefore:      getOptionalUint64(command, "trim-before"),
+	}
+	if err := f.setWriterFields(command, request); err != nil {
+		return err
+	}
 	return f.withClient(func(cluster *client.Client) error {
-		response, err := cluster.Commit(command.Context(), &client.CommitRequest{
-			SessionId: arguments[0], Messages: messages, CommitId: f.commitID, Metadata: metadata,
-			ExpectedVersion: getOptionalUint64(command, "expected-version"),
-			TruncateFrom:    getOptionalUint64(command, "truncate-from"),
-			TrimBefore:      getOptionalUint64(command, "trim-before"),
-		})
+		response, err := cluster.Commit(command.Context(), request)
 		if err != nil {
 			return err
 		}
-		return f.printResult(command, map[string]any{
+		result := map[string]any{
 			"version": response.Version, "first_index": response.FirstIndex, "next_index": response.NextIndex,
 			"commit_time": formatUnixMicroseconds(response.CommitTime),
-		}, "committed version %d: first_index %d, next_index %d",
-			response.Version, response.FirstIndex, response.NextIndex)
+		}
+		suffix := addNonzeroField(result, ", %s %v", "writer_epoch", response.WriterEpoch) +
+			addNonzeroField(result, ", %s %v", "duplicate", response.Duplicate)
+		return f.printResult(command, result, "committed version %d: first_index %d, next_index %d%s",
+			response.Version, response.FirstIndex, response.NextIndex, suffix)
 	})
 }
 

@@ -45,6 +45,7 @@ func newDeleteCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.commitID, "commit-id", "",
 		"ID that makes a repetition return the first result (default generated)")
 	command.Flags().Uint64("expected-version", 0, "fail unless the session has this version")
+	registerWriterEpoch(command)
 	return command
 }
 
@@ -57,6 +58,8 @@ func (f *deleteFlags) validate(command *cobra.Command, arguments []string) error
 		return errors.New("expected either one SESSION or a nonempty --prefix")
 	case f.prefix != "" && (f.commitID != "" || command.Flags().Changed("expected-version")):
 		return errors.New("--commit-id and --expected-version apply to one SESSION, not to --prefix")
+	case f.prefix != "" && command.Flags().Changed("writer-epoch"):
+		return errors.New("--writer-epoch applies to one SESSION, not to --prefix")
 	}
 	return nil
 }
@@ -65,8 +68,13 @@ func (f *deleteFlags) deleteSession(command *cobra.Command, cluster *client.Clie
 	if f.isDryRun {
 		return errors.New("--dry-run requires --prefix; `qcommit stat` shows one session")
 	}
+	writerEpoch, err := getPositiveUint64(command, "writer-epoch")
+	if err != nil {
+		return err
+	}
 	response, err := cluster.Delete(command.Context(), &client.DeleteRequest{
 		SessionId: sessionID, CommitId: f.commitID, ExpectedVersion: getOptionalUint64(command, "expected-version"),
+		WriterEpoch: writerEpoch,
 	})
 	if err != nil {
 		return err

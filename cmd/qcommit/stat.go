@@ -31,9 +31,14 @@ func newStatCommand() *cobra.Command {
 				if len(head.Metadata) > 0 {
 					result["metadata"] = json.RawMessage(head.Metadata)
 				}
+				const line = "\n%-12s %v"
+				lines := addNonzeroField(result, line, "closed", head.Closed) +
+					addNonzeroField(result, line, "ttl_ms", head.TtlMs) +
+					addNonzeroField(result, line, "writer_epoch", head.WriterEpoch) +
+					addNonzeroField(result, line, "sequence", head.Sequence)
 				return flags.printResult(command, result,
-					"version      %d\nfirst_index  %d\nnext_index   %d\nupdate_time  %s\nflushed      %t%s",
-					head.Version, head.FirstIndex, head.NextIndex, updateTime, head.Flushed,
+					"version      %d\nfirst_index  %d\nnext_index   %d\nupdate_time  %s\nflushed      %t%s%s",
+					head.Version, head.FirstIndex, head.NextIndex, updateTime, head.Flushed, lines,
 					formatMetadata("\nmetadata     ", head.Metadata, cli.IsTerminal(command.OutOrStdout())))
 			})
 		},

@@ -41,8 +41,8 @@ type testCluster struct {
 	machines []*machine
 	// getDelay returns the latency of a message, or a negative value to drop it.
 	getDelay func(channel transport.Channel, from, to string) time.Duration
-	// extensionEdits are part of each write of commitToSessions.
-	extensionEdits []backend.ExtensionEdit
+	// acquiresWriters makes each write of commitToSessions store an extension.
+	acquiresWriters bool
 }
 
 // machine is one address with its disk and, while it runs, its node. It implements transport.Network.
@@ -298,7 +298,7 @@ func (c *testCluster) commitToSessions() {
 		write, _ := backend.PrepareCommit(&pb.CommitRequest{
 			SessionId: sessionID, CommitId: commitID, Messages: [][]byte{[]byte(sessionID)},
 		})
-		write.ExtensionEdits = c.extensionEdits
+		write.Extensions.AcquiresWriter = c.acquiresWriters
 		result := backendtest.SubmitWrite(c.main, leader, write)
 		response, err := result.Wait(c.ctx, 5*time.Second)
 		if response.GetError() != nil {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -217,7 +216,7 @@ func TestInitRefusesReleaseBeforeTheOldest(t *testing.T) {
 
 func TestRestoreOfExtensionsNeedsUpgradedNodesAndIsFinalized(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
-		c.extensionEdits = []backend.ExtensionEdit{{Tag: 200, Value: "value"}}
+		c.acquiresWriters = true
 		c.commitToSessions()
 		c.sleep(30 * time.Second)
 		for _, m := range c.machines {

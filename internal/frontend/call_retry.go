@@ -42,11 +42,13 @@ func (p *Pipeline) newCommitID(creationTime time.Time) string {
 	return backend.FormatCommitID(creationTime, fmt.Sprintf("%016x%016x", p.runtime.Uint64(), p.runtime.Uint64()))
 }
 
-// findCommitID returns the address of the commit ID of a write, and nil for any other operation.
+// findCommitID returns the address of the commit ID of a write that needs one, and nil for any other operation.
 func findCommitID(operation message) *string {
 	switch operation := operation.(type) {
 	case *pb.CommitRequest:
-		return &operation.CommitId
+		if operation.Sequence == 0 {
+			return &operation.CommitId
+		}
 	case *pb.DeleteRequest:
 		return &operation.CommitId
 	}
@@ -67,9 +69,10 @@ func (c *Call) retryAtLeader(localError *pb.Error) *pb.Response {
 	response, err := c.sendWrite(ctx)
 	if err != nil && mayHaveSucceeded {
 		// The retry's error says nothing about the local attempt.
-		err = pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"the change may have taken effect; retry with commit_id %q: %s; a retry failed with %v",
-			*findCommitID(c.content.operation), localError.Message, err)
+		commit, _ := c.content.operation.(*pb.CommitRequest)
+		deletion, _ := c.content.operation.(*pb.DeleteRequest)
+		err = backend.NewOutcomeUnknownError(commit, deletion,
+			fmt.Sprintf("%s; a retry failed with %v", localError.Message, err), backend.ConvertError(err))
 	}
 	response.Error = backend.ConvertError(err)
 	return response

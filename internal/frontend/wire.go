@@ -27,6 +27,7 @@ const (
 	requestCommitField      protowire.Number = 2
 	requestPrecedingField   protowire.Number = 8
 	requestCommitV2Field    protowire.Number = 11
+	requestCommitV3Field    protowire.Number = 16
 	commitPayloadField      protowire.Number = 7
 	commitMessagesField     protowire.Number = 2
 )
@@ -112,7 +113,8 @@ func EstimateWork(batch []byte) int {
 // has its own function, because the compiler puts the closures of nested iterators on the heap.
 func getRequestDecodedSize(request []byte) (size int) {
 	for operation := range iterateFields(request) {
-		if operation.number == requestCommitField || operation.number == requestCommitV2Field {
+		switch operation.number {
+		case requestCommitField, requestCommitV2Field, requestCommitV3Field:
 			size += getCommitDecodedSize(operation.value)
 		}
 	}
@@ -141,7 +143,7 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 				return backend.NewInvalidArgumentError("the Request is not valid protobuf")
 			case requestIDField:
 				request.Id, _ = protowire.ConsumeVarint(field.value)
-			case requestCommitField, requestCommitV2Field:
+			case requestCommitField, requestCommitV2Field, requestCommitV3Field:
 				messageCount += countFields(field.value, commitMessagesField)
 			}
 		}
@@ -158,6 +160,7 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	operationCount := 0
 	for _, isSet := range [...]bool{request.Commit != nil, request.Delete != nil, request.Read != nil,
 		request.Stat != nil, request.ListPartition != nil, request.FlushPartition != nil,
+		request.CommitV3 != nil, request.DeleteV2 != nil,
 		request.CommitV2 != nil, request.ReadV2 != nil, request.ListPartitionV2 != nil, request.DeletePrefix != nil} {
 		if isSet {
 			operationCount++
@@ -166,6 +169,7 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	if operationCount != 1 {
 		return backend.NewInvalidArgumentError("the Request has %d operations; expected 1", operationCount)
 	}
+	backend.MoveFromVersionedField(request)
 	request.Commit = cmp.Or(request.Commit, request.CommitV2)
 	request.Read = cmp.Or(request.Read, request.ReadV2)
 	request.ListPartition = cmp.Or(request.ListPartition, request.ListPartitionV2)

@@ -188,6 +188,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Runtime: c.Runtime, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger,
 		Registerer: c.Registerer, Tasks: n.tasks, BootClock: c.BootClock, Verifier: n.verifier,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
+		GetOriginID: func() uint64 { return n.agent.GetOriginID() },
 		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: c.FlushInterval,
 		ConfirmSettings: func(ctx context.Context, values clustersettings.Values) error {
 			return n.agent.ConfirmSettings(ctx, values)

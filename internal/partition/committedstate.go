@@ -78,6 +78,12 @@ func (c *committedState) AreExtensionsEnabled() bool {
 	return c.state.Node.Formats.IsActive(clusterformat.SessionExtensions)
 }
 
+func (c *committedState) GetHistoryVersion() uint64 { return c.state.Manifest.HistoryVersion }
+
+func (c *committedState) GetEpochBase() uint64 {
+	return format.GetEpochBase(c.state.Node.GetOriginID())
+}
+
 func (c *committedState) AdmitWrite(write session.Request, head format.Head) *pb.Error {
 	if err := c.partition.writer.checkIndexBudget(write.Write, head); err != nil {
 		return err

@@ -212,7 +212,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	for offset, write := range completed.writes {
 		w.evaluator.RemoveAppliedWrite(write.Request, write.outcome.Version)
 		bufferedSize -= getAdmissionSize(write.Write)
-		w.shard.respond(write.sink, responses[offset].FillResponse(write.RequestID, write.IsDelete, write.outcome))
+		w.shard.respond(write.sink, w.evaluator.FillResponse(&responses[offset], write.Request, write.outcome))
 	}
 	w.node.Budget.ChargeOverhead(bufferedSize)
 	w.partition.flushes.GetBacklogLimiter().ChargeBytes(bufferedSize)
@@ -227,7 +227,8 @@ func (w *writer) abandonProposals() {
 	w.pageLoads.refuseExpiredLoads(math.MaxInt64, w.shard.newNotLeaderError(w.state.Group.ID()))
 	w.refuseLargeWrites(w.shard.newNotLeaderError(w.state.Group.ID()))
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id",
+		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id "+
+			"or sequence",
 		w.state.Group.ID())
 	for _, abandoned := range w.proposals {
 		for _, write := range abandoned.writes {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -17,6 +18,8 @@ type attempt struct {
 	credits *creditWindow
 	// precedingCommitIDs orders a write after the earlier calls of its queue.
 	precedingCommitIDs []string
+	// hasPredecessor is set if an earlier call of its queue was incomplete.
+	hasPredecessor bool
 	// isSent is false while the attempt waits in its stream and cannot have reached the node.
 	isSent bool
 	// isLeaderUnconfirmed is set if the partition has had no response since a failure.
@@ -47,6 +50,7 @@ func (call *call) fillRequest(request *pb.Request, now time.Duration) {
 		DeletePrefix: call.request.DeletePrefix, TokenName: call.request.TokenName,
 		PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: getMillisecondsUntil(call.deadline, now),
 	}
+	backend.MoveToVersionedField(request)
 	if wait := call.getWaitDuration(); wait > 0 {
 		request.Read = request.Read.CloneVT()
 		request.Read.WaitMs = getMillisecondsUntil(call.startTime+wait, now)

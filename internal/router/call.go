@@ -46,6 +46,7 @@ type call struct {
 	hash                uint64
 	class               streamClass
 	hasCallerCommitID   bool
+	hasWeight           bool
 	weight              int64
 	ctx                 context.Context
 	startTime, deadline time.Duration

@@ -23,13 +23,19 @@ func newCapacity(runtime sched.Runtime, maxCount int, maxBytes int64) *capacity 
 	}
 }
 
+// tryAcquireWeight sets call.weight, and acquires it unless that would block or call has it already.
+func (c *capacity) tryAcquireWeight(call *call) bool {
+	call.weight = min(max(int64(len(call.commit.Payload)), c.minCallWeight), c.maxBytes)
+	call.hasWeight = call.hasWeight || c.weights.TryAcquire(call.weight)
+	return call.hasWeight
+}
+
 // acquireWeight sets call.weight, and waits for it up to the deadline of call.
 func (c *capacity) acquireWeight(ctx context.Context, call *call) error {
 	if err := ctx.Err(); err != nil {
 		return call.newInterruptionError(err, nil)
 	}
-	call.weight = min(max(int64(len(call.commit.Payload)), c.minCallWeight), c.maxBytes)
-	if c.weights.TryAcquire(call.weight) {
+	if c.tryAcquireWeight(call) {
 		return nil
 	}
 	ctx, cancel := sched.WithTimeout(ctx, c.runtime, call.deadline-c.runtime.Elapsed())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -46,7 +47,7 @@ func isAccessError(details *pb.Error) bool {
 // isLeaderError reports whether details means that the node cannot serve the partition now.
 func isLeaderError(details *pb.Error) bool {
 	return hasCode(details, pb.ErrorCode_ERROR_CODE_NOT_LEADER, pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN) && !isOverload(details) && !details.IsExpired
+		pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN) && !isOverload(details) && !details.IsExpired && !details.IsFenced
 }
 
 // isOverload reports whether a node refused a request, without effect, because it has too much work.
@@ -71,21 +72,17 @@ func (call *call) newInterruptionError(cause error, lastError *pb.Error) error {
 	}
 	details := newUnavailableError("%s", reason)
 	if call.isOutcomeUnknown {
-		details = call.newOutcomeUnknownError(reason)
+		details = backend.NewOutcomeUnknownError(call.request.Commit, call.request.Delete, reason, nil)
 	} else if isBackpressure(lastError) {
 		details = lastError
 	}
 	return &requestError{details: details, cause: cause}
 }
 
-func (call *call) newOutcomeUnknownError(reason string) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"the change may have taken effect; retry with commit_id %q: %s", call.getCommitID(), reason)
-}
-
 // newFailedRetryError is for an error that says nothing about an earlier attempt with an unknown outcome.
 func (call *call) newFailedRetryError(details *pb.Error) error {
-	return NewRequestError(call.newOutcomeUnknownError("a retry failed with " + details.Error()))
+	return NewRequestError(backend.NewOutcomeUnknownError(call.request.Commit, call.request.Delete,
+		"a retry failed with "+details.Error(), details))
 }
 
 // newExpirationError is for details with IsExpired. The message starts with backend.ExpiredCommitIDMessagePrefix only
@@ -104,6 +101,9 @@ func (call *call) isConclusive(details *pb.Error) bool {
 	expectedVersion := max(call.request.Commit.GetExpectedVersion(), call.request.Delete.GetExpectedVersion())
 	if details.Code == pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT {
 		return expectedVersion > 0 && (details.CurrentVersion > expectedVersion || details.CurrentVersion == 0)
+	}
+	if hasCode(details, pb.ErrorCode_ERROR_CODE_WRITER_FENCED, pb.ErrorCode_ERROR_CODE_SESSION_CLOSED) {
+		return call.isConclusiveForWriter(details)
 	}
 	// Without IsExpired, the refusal lasts only until the other request leaves the deduplication window.
 	return details.Code == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED && details.IsExpired

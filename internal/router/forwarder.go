@@ -50,6 +50,7 @@ func (r *Router) newForwardedWrite(request *pb.Request) (*call, error) {
 		return r.newDeleteCall(&pb.DeleteRequest{
 			SessionId: strings.Clone(deletion.SessionId), CommitId: strings.Clone(deletion.CommitId),
 			ExpectedVersion: deletion.ExpectedVersion, IgnoresAppends: deletion.IgnoresAppends,
+			WriterEpoch: deletion.WriterEpoch,
 		})
 	}
 	commit := request.Commit

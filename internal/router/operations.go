@@ -50,6 +50,10 @@ func (r *Router) newCommitCall(request *pb.CommitRequest) (*call, error) {
 	if err := validateCommit(request); err != nil {
 		return nil, NewRequestError(err)
 	}
+	return r.newValidCommitCall(request), nil
+}
+
+func (r *Router) newValidCommitCall(request *pb.CommitRequest) *call {
 	call := callPool.Get().(*call)
 	commit := &call.commit
 	if len(request.Payload) > 0 {
@@ -57,7 +61,12 @@ func (r *Router) newCommitCall(request *pb.CommitRequest) (*call, error) {
 	} else {
 		commit.Payload = payload.Append(commit.Payload, request.Messages)
 	}
-	commit.SessionId, commit.CommitId = request.SessionId, call.selectCommitID(r.dispatcher.runtime, request.CommitId)
+	if request.Sequence == 0 {
+		commit.CommitId = call.selectCommitID(r.dispatcher.runtime, request.CommitId)
+	}
+	commit.SessionId, commit.WriterEpoch, commit.Sequence = request.SessionId, request.WriterEpoch, request.Sequence
+	commit.AcquireWriter, commit.Close = request.AcquireWriter, request.Close
+	commit.TtlMs, commit.OriginalTime = clonePointer(request.TtlMs), request.OriginalTime
 	commit.ExpectedVersion = clonePointer(request.ExpectedVersion)
 	commit.TruncateFrom = clonePointer(request.TruncateFrom)
 	commit.TrimBefore = clonePointer(request.TrimBefore)
@@ -67,7 +76,7 @@ func (r *Router) newCommitCall(request *pb.CommitRequest) (*call, error) {
 	if len(commit.Payload) >= largeCommitSize {
 		call.class = largeWrites
 	}
-	return call, nil
+	return call
 }
 
 // validateCommit refuses what would exceed a node's message size limit and so fail the shared stream.
@@ -83,7 +92,8 @@ func validateCommit(request *pb.CommitRequest) *pb.Error {
 	if err := validateWrite(request.SessionId, request.CommitId); err != nil {
 		return err
 	}
-	return cmp.Or(backend.ValidateMetadataSize(request.Metadata), backend.ValidateMessages(request.Messages))
+	return cmp.Or(backend.ValidateMetadataSize(request.Metadata), backend.ValidateMessages(request.Messages),
+		backend.ValidateExtensionOptions(request))
 }
 
 func validateWrite(sessionID, commitID string) *pb.Error {

@@ -12,7 +12,7 @@ import (
 // effect and succeed in that order, by these invariants:
 //
 //  1. An attempt names the incomplete writes before it, and a leader that has not accepted them
-//     refuses it with OUT_OF_ORDER.
+//     refuses it with OUT_OF_ORDER. A sequence implies its predecessor, and is refused with SEQUENCE_GAP.
 //  2. All attempts in flight are on one stream, in queue order, so that refusal is rare.
 //  3. After a refusal the queue is recovering: it sends nothing until no attempt is in flight. It
 //     then starts again from its first call.
@@ -78,11 +78,14 @@ func (d *dispatcher) advanceLocked(q *queue) {
 }
 
 // getPrecedingCommitIDs returns the commit IDs whose acceptance proves that of q.calls[:index], or false
-// if they exceed the limit. A caller's ID may be a replay, which proves nothing about earlier calls.
+// if they exceed the limit or a call has none. A caller's ID may be a replay, which proves nothing about earlier calls.
 func (q *queue) getPrecedingCommitIDs(index int) (commitIDs []string, ok bool) {
 	commitIDs = q.calls[index].request.PrecedingCommitIds // Only a forwarded call has any.
+	if index > 0 && q.calls[index].continuesSequence(q.calls[index-1]) {
+		return commitIDs, true
+	}
 	for _, call := range slices.Backward(q.calls[:index]) {
-		if len(commitIDs) == backend.MaxPrecedingCommitIDCount {
+		if len(commitIDs) == backend.MaxPrecedingCommitIDCount || call.hasSequence() {
 			return nil, false
 		}
 		commitIDs = append(commitIDs, call.getCommitID())
@@ -153,6 +156,7 @@ func (d *dispatcher) sendLocked(q *queue) {
 		q.inFlightCount++
 		d.startAttemptLocked(call, s, now)
 		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
+		call.attempt.hasPredecessor = q.sendIndex > 0
 		if call.isWrite() {
 			call.attempt.credits = &target.credits
 			target.credits.writeCount++

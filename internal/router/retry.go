@@ -53,6 +53,9 @@ func (d *dispatcher) handleErrorLocked(call *call, details *pb.Error) {
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && !details.IsExpired && call.isWrite() {
 		call.isOutcomeUnknown = true
 	}
+	if call.isPipelinedGap(details) {
+		details = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}
+	}
 	// A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER && call.request.Commit != nil &&
 		isBackpressure(call.queue.lastError) {
@@ -75,7 +78,7 @@ func (d *dispatcher) handleErrorLocked(call *call, details *pb.Error) {
 	case call.isOutcomeUnknown && !call.isConclusive(details):
 		d.failLocked(call, call.newFailedRetryError(details))
 	default:
-		d.failLocked(call, NewRequestError(details))
+		d.failLocked(call, NewRequestError(call.explainUnknownOperation(details)))
 	}
 }
 

@@ -35,6 +35,9 @@ type CommittedState interface {
 	MeasureWriteAge(firstSendTime time.Time) (age, window time.Duration)
 	// AreExtensionsEnabled reports whether clusterformat.SessionExtensions is active.
 	AreExtensionsEnabled() bool
+	GetHistoryVersion() uint64
+	// GetEpochBase returns format.GetEpochBase for the cluster.
+	GetEpochBase() uint64
 	// AdmitWrite charges write to the buffer, or returns why it does not fit.
 	AdmitWrite(write Request, head format.Head) *pb.Error
 }
@@ -44,6 +47,8 @@ type CommittedState interface {
 type Evaluator struct {
 	state   CommittedState
 	overlay overlay
+	// extensionBlock is empty, and has the capacity for the next extensions.
+	extensionBlock []byte
 }
 
 // NewEvaluator returns an Evaluator whose first write gets the version after lastVersion.
@@ -103,6 +108,10 @@ func (e *Evaluator) EvaluateWrite(
 	if err := e.checkLostDedupRecord(write, head); err != nil {
 		return EvaluationResult{Refusal: err}
 	}
+	extensions := format.DecodeCurrentExtensions(head, e.state.GetHistoryVersion())
+	if result := e.checkExtensions(write, head, &extensions, now); !result.IsAccepted() {
+		return result
+	}
 	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, commitTime, &r.Result); err != nil {
 		return newStateErrorResult(write, err)
 	}
@@ -110,9 +119,7 @@ func (e *Evaluator) EvaluateWrite(
 		return newStateErrorResult(write, err)
 	}
 	e.setMetadata(write, head, r)
-	if err := e.setExtensions(write, head, r); err != nil {
-		return EvaluationResult{Refusal: err}
-	}
+	e.setExtensions(write, head, &extensions, r)
 	if write.IsFragmented {
 		r.Flags |= IsFragmented
 	} else if err := e.state.AdmitWrite(write, head); err != nil {
@@ -136,8 +143,7 @@ func (e *Evaluator) checkCommitID(write Request, now int64) EvaluationResult {
 	case err != nil:
 		return EvaluationResult{IndexError: err}
 	case isFound && earlier.Fingerprint == write.Fingerprint:
-		response := &ResponseStorage{}
-		return EvaluationResult{Response: response.FillResponse(write.RequestID, write.IsDelete, earlier)}
+		return EvaluationResult{Response: e.FillResponse(&ResponseStorage{}, write, earlier)}
 	case isFound:
 		return newStateErrorResult(write, pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
 			"commit_id was already used for a different request to session %q", write.SessionID))

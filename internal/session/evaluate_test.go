@@ -33,6 +33,10 @@ func (s *fakeState) GetHead(string, Key) (format.Head, error) {
 
 func (s *fakeState) AreExtensionsEnabled() bool { return true }
 
+func (s *fakeState) GetHistoryVersion() uint64 { return 0 }
+
+func (s *fakeState) GetEpochBase() uint64 { return 1000 }
+
 func (s *fakeState) GetMemtables() []*Memtable { return nil }
 
 func (s *fakeState) IsUncertainVersion(uint64) bool { return false }

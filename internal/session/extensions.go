@@ -1,28 +1,116 @@
 package session
 
 import (
+	"time"
+	"unsafe"
+
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
+// extensionBlockSize is that of the blocks which the extensions of proposed writes share.
+const extensionBlockSize = 4 << 10
+
 // errNotFinalized is not UNAVAILABLE, which SDKs would retry until their timeout.
 var errNotFinalized = backend.NewInvalidArgumentError(
 	"this request needs the cluster's format version 5; upgrade every node, and run qcommit upgrade finalize")
 
-// setExtensions stores in r the extensions that its session has after write. head is the session's before write. Every
+// mayWriteExtensions also accepts the evidence of head, because a new leader can learn of the finalization later
+// than its predecessor.
+func (e *Evaluator) mayWriteExtensions(head format.Head) bool {
+	return head.Extensions != "" || e.state.AreExtensionsEnabled()
+}
+
+// checkExtensions accepts write unless the writer of its session, or its closing, decides the result. values are those
+// of head. docs/writers.md promises the order of the checks.
+func (e *Evaluator) checkExtensions(
+	write Request, head format.Head, values *format.ExtensionValues, now int64,
+) EvaluationResult {
+	options := &write.Extensions
+	switch {
+	case options.HasAny() && !e.mayWriteExtensions(head):
+		return EvaluationResult{Refusal: errNotFinalized}
+	case options.OriginalTime > now+maxClockSkew.Microseconds():
+		return EvaluationResult{Refusal: backend.NewInvalidArgumentError("original_time is %s, more than %s after %s",
+			time.UnixMicro(options.OriginalTime).UTC().Format(time.RFC3339), maxClockSkew,
+			backend.FormatClusterTime(now))}
+	}
+	return CheckWriter(write.Write, head, values)
+}
+
+// CheckWriter accepts write unless it is fenced, a duplicate, out of sequence, or an append to a closed session. values
+// are those of head.
+func CheckWriter(write *backend.Write, head format.Head, values *format.ExtensionValues) EvaluationResult {
+	var err *pb.Error
+	switch options := &write.Extensions; {
+	case options.WriterEpoch != 0 && options.WriterEpoch != values.WriterEpoch:
+		err = newFencedError(write, head, values)
+	case options.Sequence != 0 && options.Sequence <= values.Sequence:
+		return EvaluationResult{Response: &pb.Response{Id: write.RequestID, Commit: &pb.CommitResponse{
+			Version: head.Version, FirstIndex: head.NextIndex, NextIndex: head.NextIndex, CommitTime: head.UpdateTime,
+			Duplicate: true,
+		}}}
+	case values.IsClosed && (write.MessageCount > 0 || options.AcquiresWriter):
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_SESSION_CLOSED,
+			"session %q is closed, and accepts no messages and no new writer", write.SessionID)
+	case options.Sequence > values.Sequence+1:
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_SEQUENCE_GAP, "sequence is %d, but session %q expects %d",
+			options.Sequence, write.SessionID, values.Sequence+1)
+		err.ExpectedSequence = values.Sequence + 1
+	default:
+		return EvaluationResult{}
+	}
+	return EvaluationResult{Response: &pb.Response{Id: write.RequestID, Error: err}}
+}
+
+func newFencedError(write *backend.Write, head format.Head, values *format.ExtensionValues) *pb.Error {
+	reason := "has another writer"
+	if GetLiveVersion(head) == 0 {
+		reason = "does not exist"
+	} else if values.WriterEpoch == 0 {
+		reason = "has no writer, as after its recreation or a restore"
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_WRITER_FENCED, "writer_epoch %d is not current: session %q %s",
+		write.Extensions.WriterEpoch, write.SessionID, reason)
+}
+
+// ApplyOptions changes values as a commit with options does that CheckWriter has accepted. newEpoch matters only for
+// an acquisition.
+func ApplyOptions(options *backend.ExtensionOptions, newEpoch uint64, values *format.ExtensionValues) {
+	if options.AcquiresWriter {
+		values.WriterEpoch, values.Sequence = newEpoch, 0
+	} else if options.Sequence != 0 {
+		values.Sequence = options.Sequence
+	}
+	if options.TTLMilliseconds != nil {
+		values.TTLMilliseconds = *options.TTLMilliseconds
+	}
+	values.IsClosed, values.OriginalTime = values.IsClosed || options.Closes, options.OriginalTime
+}
+
+// setExtensions stores in r the extensions that its session has after write. head and values precede write. Every
 // change of an extension passes here, so that none is written before the cluster is finalized.
-func (e *Evaluator) setExtensions(write Request, head format.Head, r *Record) *pb.Error {
+func (e *Evaluator) setExtensions(write Request, head format.Head, values *format.ExtensionValues, r *Record) {
 	r.Extensions = ""
-	if write.IsDelete {
-		return nil
+	if write.IsDelete || !e.mayWriteExtensions(head) {
+		return
 	}
-	r.Extensions = head.Extensions
-	for _, edit := range write.ExtensionEdits {
-		r.Extensions = r.Extensions.WithValue(format.ExtensionTag(edit.Tag), edit.Value)
+	ApplyOptions(&write.Extensions, e.getWriterEpoch(write, r.Head.Version), values)
+	if sizeLimit := values.GetEncodedSizeLimit(); cap(e.extensionBlock) < sizeLimit {
+		e.extensionBlock = make([]byte, 0, max(extensionBlockSize, sizeLimit))
 	}
-	if r.Extensions != head.Extensions && !e.state.AreExtensionsEnabled() {
-		return errNotFinalized
+	// The string shares the block, whose used part never changes, so a commit needs no allocation of its own.
+	encoded := values.AppendEncoding(e.extensionBlock)
+	r.Extensions = format.Extensions(unsafe.String(unsafe.SliceData(encoded), len(encoded)))
+	e.extensionBlock = encoded[len(encoded):]
+}
+
+// getWriterEpoch returns the epoch that write acquires as the commit with version, or 0. It is derived, so that the
+// deduplication record of an acquisition needs no field for it.
+func (e *Evaluator) getWriterEpoch(write Request, version uint64) uint64 {
+	if !write.Extensions.AcquiresWriter {
+		return 0
 	}
-	return nil
+	return e.state.GetEpochBase() + version
 }

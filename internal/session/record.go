@@ -3,6 +3,7 @@ package session
 import (
 	"encoding/binary"
 	"errors"
+	"unsafe"
 
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -67,7 +68,7 @@ type Record struct {
 	CommitIDTime int64
 	// Metadata is encoded only with HasMetadata.
 	Metadata string
-	// Extensions has all those of the session, also the unchanged ones.
+	// Extensions has all those of the session, also the unchanged ones. RecordReader points it into the entry.
 	Extensions format.Extensions
 	// SessionID and Payload are set by RecordReader, and point into the entry.
 	SessionID, Payload []byte
@@ -107,7 +108,7 @@ func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, pa
 func encodeZigzag(value int64) uint64 { return uint64(value<<1) ^ uint64(value>>63) }
 func decodeZigzag(value uint64) int64 { return int64(value>>1) ^ -int64(value&1) }
 
-// RecordReader decodes a list, and allocates only for metadata and extensions.
+// RecordReader decodes a list, and allocates only for metadata.
 type RecordReader struct {
 	baseTime         int64
 	data             []byte
@@ -192,7 +193,8 @@ func (r *RecordReader) readExtraField(next *Record) {
 		r.readUvarint()
 		return
 	}
-	next.Extensions = format.Extensions(r.readBytes(r.readUvarint()))
+	encoded := r.readBytes(r.readUvarint())
+	next.Extensions = format.Extensions(unsafe.String(unsafe.SliceData(encoded), len(encoded)))
 	if !next.Extensions.IsValid() {
 		r.Err = errInvalidExtensions
 	}

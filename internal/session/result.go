@@ -95,15 +95,16 @@ type ResponseStorage struct {
 	commit   pb.CommitResponse
 }
 
-// FillResponse returns the response to a write with outcome.
-func (s *ResponseStorage) FillResponse(requestID uint64, isDelete bool, outcome format.DedupRecord) *pb.Response {
-	s.response.Id = requestID
-	if isDelete {
+// FillResponse returns the response to a write with outcome, in the memory of s.
+func (e *Evaluator) FillResponse(s *ResponseStorage, write Request, outcome format.DedupRecord) *pb.Response {
+	s.response.Id = write.RequestID
+	if write.IsDelete {
 		s.response.Delete = &pb.DeleteResponse{Deleted: outcome.Version != 0}
 		return &s.response
 	}
 	s.commit.Version, s.commit.CommitTime = outcome.Version, outcome.CommitTime
 	s.commit.FirstIndex, s.commit.NextIndex = outcome.FirstIndex, outcome.NextIndex
+	s.commit.WriterEpoch = e.getWriterEpoch(write, outcome.Version)
 	s.response.Commit = &s.commit
 	return &s.response
 }

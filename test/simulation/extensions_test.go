@@ -5,44 +5,48 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// No binary knows these tags, so the tests also show that unknown tags are kept.
-const firstTestTag, secondTestTag = 200, 201
+// longTTL is in milliseconds, and ends after every scenario.
+const longTTL = 1 << 32
 
-func (s *scenario) newExtensionWrite(sessionIndex int, tag uint8, value string) writeRequest {
+func (s *scenario) newTTLAppend(sessionIndex int, ttl uint64) writeRequest {
 	request := s.newAppend(s.sessions[sessionIndex].id)
-	request.extensionEdits = []backend.ExtensionEdit{{Tag: tag, Value: value}}
+	request.commit.TtlMs = &ttl
+	return request
+}
+
+func (s *scenario) newAcquisition(sessionIndex int) writeRequest {
+	request := s.newAppend(s.sessions[sessionIndex].id)
+	request.commit.AcquireWriter = true
 	return request
 }
 
 // requireStoredExtensions appends first, so the result also shows which extensions the leader has found.
-func (s *scenario) requireStoredExtensions(sessionIndex int, first, second string) {
+func (s *scenario) requireStoredExtensions(sessionIndex int, ttl uint64, hasWriter bool) {
 	id := s.sessions[sessionIndex].id
 	s.requireWrite(s.newAppend(id))
 	s.requireFlush()
 	heads, err := bucket.ReadHeads(context.Background(), s.main, s.store.content, keyspace.AllHashes, []string{id})
 	s.requireSuccess(err)
-	expected := format.Extensions("").WithValue(firstTestTag, first).WithValue(secondTestTag, second)
-	if actual := heads[id].Extensions; actual != expected {
-		s.fail("session %q has the extensions %q, expected %q", id, actual, expected)
+	actual := heads[id].Extensions.Decode()
+	if actual.TTLMilliseconds != ttl || (actual.WriterEpoch != 0) != hasWriter {
+		s.fail("session %q has the extensions %+v, expected the TTL %d and hasWriter %t", id, actual, ttl, hasWriter)
 	}
 }
 
 func TestExtensionsSurviveSpillRestartSplitMergeAndRestore(t *testing.T) {
 	runScenario(t, func(s *settings) { useBacklog(s); useShortErasure(s) }, func(s *scenario) {
-		requireAll := func() {
+		requireAll := func(hasWriter bool) {
 			for index := range s.sessions {
-				s.requireStoredExtensions(index, fmt.Sprint("first", index), "second")
+				s.requireStoredExtensions(index, longTTL+uint64(index), hasWriter)
 			}
 		}
 		s.store.outageCount++
 		for index := range s.sessions {
-			s.requireWrite(s.newExtensionWrite(index, firstTestTag, fmt.Sprint("first", index)))
+			s.requireWrite(s.newTTLAppend(index, longTTL+uint64(index)))
 		}
 		s.spillEarlierWrites()
 		if s.eventCounts["spill table"] == 0 {
@@ -51,37 +55,36 @@ func TestExtensionsSurviveSpillRestartSplitMergeAndRestore(t *testing.T) {
 		s.loseAllPower()
 		s.resumeWithoutStore()
 		for index := range s.sessions {
-			s.requireWrite(s.newExtensionWrite(index, secondTestTag, "second"))
+			s.requireWrite(s.newAcquisition(index))
 		}
 		s.store.outageCount--
-		requireAll()
+		requireAll(true)
 		s.requireSuccess(s.splitAtHash(fmt.Sprintf("%x", uint64(keyspace.HashSessionID(s.sessions[0].id)))))
-		requireAll()
+		requireAll(true)
 		s.requireWrite(s.createTransientSession())
 		s.waitForErasure()
 		if len(s.segments) == 0 {
 			s.fail("no merge has run")
 		}
-		requireAll()
+		requireAll(true)
 		s.recoverFromBucket()
 		s.removeAbandonedLogs()
-		requireAll()
-		s.requireWrite(s.newExtensionWrite(0, firstTestTag, ""))
-		s.requireStoredExtensions(0, "", "second")
+		requireAll(false)
+		s.requireWrite(s.newTTLAppend(0, 0))
+		s.requireStoredExtensions(0, 0, false)
 		s.deleteSession(1)
-		s.requireStoredExtensions(1, "", "")
+		s.requireStoredExtensions(1, 0, false)
 	})
 }
 
 func TestProposedAndFragmentedWritesKeepExtensions(t *testing.T) {
 	runScenario(t, useSmallFragments, func(s *scenario) {
 		large := s.newLargeAppend(s.sessions[0].id)
-		large.extensionEdits = []backend.ExtensionEdit{{Tag: secondTestTag, Value: "second"}}
-		for _, submitted := range s.submitToLeader(
-			s.newExtensionWrite(0, firstTestTag, "first"), s.newAppend(s.sessions[0].id), large) {
+		large.commit.AcquireWriter = true
+		for _, submitted := range s.submitToLeader(s.newTTLAppend(0, longTTL), s.newAppend(s.sessions[0].id), large) {
 			s.requireVersion(submitted)
 		}
-		s.requireStoredExtensions(0, "first", "second")
+		s.requireStoredExtensions(0, longTTL, true)
 	})
 }
 
@@ -91,12 +94,14 @@ func TestExtensionsRequireAFinalizedCluster(t *testing.T) {
 			s.restartWithBinary(m, false)
 			s.commitToAllSessions()
 		}
-		_, err := s.writeSession(s.newExtensionWrite(0, firstTestTag, "early"), workloadAttemptLimit)
-		s.requireErrorText(err, "run qcommit upgrade finalize")
-		s.requireStoredExtensions(0, "", "")
+		for _, request := range []writeRequest{s.newTTLAppend(0, longTTL), s.newAcquisition(0)} {
+			_, err := s.writeSession(request, workloadAttemptLimit)
+			s.requireErrorText(err, "run qcommit upgrade finalize")
+		}
+		s.requireStoredExtensions(0, 0, false)
 		s.waitUntil("the finalization", func() error { return s.finalizeUpgrade(s.a) })
-		_, err = s.writeSession(s.newExtensionWrite(0, firstTestTag, "first"), workloadAttemptLimit)
+		_, err := s.writeSession(s.newTTLAppend(0, longTTL), workloadAttemptLimit)
 		s.requireSuccess(err)
-		s.requireStoredExtensions(0, "first", "")
+		s.requireStoredExtensions(0, longTTL, false)
 	})
 }

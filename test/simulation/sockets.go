@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -123,7 +124,10 @@ func encodeFrame(message backend.Message) []byte {
 // SendBatch implements router.Connection.
 func (s *socket) SendBatch(batch *pb.RequestBatch) error {
 	writeCount := 0
-	for _, request := range batch.Requests {
+	for _, sent := range batch.Requests {
+		request := &pb.Request{
+			Id: sent.Id, Commit: cmp.Or(sent.Commit, sent.CommitV3), Delete: cmp.Or(sent.Delete, sent.DeleteV2),
+		}
 		if s.observeWrite != nil && (request.Commit != nil || request.Delete != nil) {
 			if recorded := s.observeWrite(s.listener.machine, request); recorded != nil {
 				s.attempts[request.Id] = recorded

@@ -17,9 +17,8 @@ import (
 
 // writeRequest has either commit or delete.
 type writeRequest struct {
-	commit         *pb.CommitRequest
-	delete         *pb.DeleteRequest
-	extensionEdits []backend.ExtensionEdit
+	commit *pb.CommitRequest
+	delete *pb.DeleteRequest
 }
 
 func (r writeRequest) getSessionID() string { return r.commit.GetSessionId() + r.delete.GetSessionId() }
@@ -37,9 +36,7 @@ func (r writeRequest) prepareWrite() (backend.Write, *pb.Error) {
 	if r.delete != nil {
 		return backend.PrepareDelete(r.delete)
 	}
-	write, err := backend.PrepareCommit(r.commit)
-	write.ExtensionEdits = r.extensionEdits
-	return write, err
+	return backend.PrepareCommit(r.commit)
 }
 
 // findLiteralMarkers returns the markers of the messages that compression has left intact in payload.
@@ -212,8 +209,8 @@ func (c *client) writeSession(request writeRequest, callLimit int) (response *pb
 	}
 	err = c.repeatCall(callLimit, func() error {
 		probed := c.pinnedMachine
-		// The router would add a commit ID, and the API has no field for extensions.
-		if probed == nil && c.entryMachine == nil && (!request.hasCommitID() || request.extensionEdits != nil) {
+		// The router would add a commit ID.
+		if probed == nil && c.entryMachine == nil && !request.hasCommitID() {
 			probed = c.drawLeader(request.getSessionID())
 		}
 		switch ctx := context.Background(); {

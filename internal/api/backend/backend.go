@@ -63,15 +63,16 @@ type Write struct {
 	// Payload is the messages in the payload encoding.
 	Payload      []byte
 	MessageCount uint32
+	// MessagesSize is their uncompressed size.
+	MessagesSize uint32
 
 	// Each is nil if the request does not have it.
 	ExpectedVersion, TruncateFrom, TrimBefore *uint64
 	// IgnoresAppends lets ExpectedVersion match the later versions of the same history.
 	IgnoresAppends bool
 	// Metadata is nil to keep that of the session, and empty to clear it.
-	Metadata *string
-	// ExtensionEdits are applied in order. Fingerprint must cover the request fields that they stem from.
-	ExtensionEdits []ExtensionEdit
+	Metadata   *string
+	Extensions ExtensionOptions
 
 	// HasCommitID reports whether the three fields below are set.
 	HasCommitID bool

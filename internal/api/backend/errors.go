@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -20,6 +21,25 @@ func NewTooLargeError(field string, count, limit int, unit string) *pb.Error {
 // NewMessageCountError returns the error for a commit of count messages, more than MaxMessageCount.
 func NewMessageCountError(count int) *pb.Error {
 	return NewTooLargeError("messages", count, MaxMessageCount, "elements")
+}
+
+// NewOutcomeUnknownError is for commit or, if that is nil, deletion. retryError is nil, or the result of a retry that
+// says nothing about the attempt before it.
+func NewOutcomeUnknownError(
+	commit *pb.CommitRequest, deletion *pb.DeleteRequest, reason string, retryError *pb.Error,
+) *pb.Error {
+	remedy := fmt.Sprintf("retry with commit_id %q", commit.GetCommitId()+deletion.GetCommitId())
+	isFenced := commit.GetSequence() != 0 &&
+		(retryError.GetCode() == pb.ErrorCode_ERROR_CODE_WRITER_FENCED || retryError.GetIsFenced())
+	if isFenced {
+		remedy = "its writer is fenced, so only a read can tell"
+	} else if commit.GetSequence() != 0 {
+		remedy = fmt.Sprintf("retry with sequence %d", commit.Sequence)
+	}
+	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"the change may have taken effect; %s: %s", remedy, reason)
+	err.IsFenced = isFenced
+	return err
 }
 
 // ConvertError returns the API error for err, or nil. Any other error becomes UNAVAILABLE, so a

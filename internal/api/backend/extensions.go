@@ -1,7 +1,93 @@
 package backend
 
-// ExtensionEdit sets one of a session's format.Extensions, or removes it if Value is empty.
-type ExtensionEdit struct {
-	Tag   uint8
-	Value string
+import (
+	"encoding/binary"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// MaxTTLMilliseconds is 10 years.
+const MaxTTLMilliseconds = 3653 * 24 * 3600 * 1000
+
+// ExtensionOptions are the fields of a write that read or change its session's format.Extensions. docs/writers.md
+// defines them.
+type ExtensionOptions struct {
+	// Each is 0 if the request does not have it.
+	WriterEpoch, Sequence uint64
+	OriginalTime          int64
+	// TTLMilliseconds is nil to keep the session's TTL, and 0 to remove it.
+	TTLMilliseconds        *uint64
+	AcquiresWriter, Closes bool
+}
+
+// GetExtensionOptions accepts nil. The result aliases request.
+func GetExtensionOptions(request *pb.CommitRequest) ExtensionOptions {
+	if request == nil {
+		return ExtensionOptions{}
+	}
+	return ExtensionOptions{
+		WriterEpoch: request.WriterEpoch, Sequence: request.Sequence, OriginalTime: request.OriginalTime,
+		TTLMilliseconds: request.TtlMs, AcquiresWriter: request.AcquireWriter, Closes: request.Close,
+	}
+}
+
+// HasAny reports whether the write needs clusterformat.SessionExtensions.
+func (o ExtensionOptions) HasAny() bool { return o != ExtensionOptions{} }
+
+// ValidateExtensionOptions checks their ranges and their combination.
+func ValidateExtensionOptions(request *pb.CommitRequest) *pb.Error {
+	switch {
+	case request.GetTtlMs() > MaxTTLMilliseconds:
+		return NewInvalidArgumentError("ttl_ms is %d; the limit is %d (10 years)", *request.TtlMs,
+			uint64(MaxTTLMilliseconds))
+	case request.OriginalTime < 0:
+		return NewInvalidArgumentError("original_time is %d microseconds; expected a time after 1970",
+			request.OriginalTime)
+	case request.Sequence == 0:
+	case request.AcquireWriter:
+		return NewInvalidArgumentError("sequence (%d) and acquire_writer are mutually exclusive", request.Sequence)
+	case request.WriterEpoch == 0:
+		return NewInvalidArgumentError("sequence is %d, but writer_epoch is missing; a sequence requires both",
+			request.Sequence)
+	case request.CommitId != "":
+		return NewInvalidArgumentError("sequence (%d) and commit_id (%.100q) are mutually exclusive",
+			request.Sequence, request.CommitId)
+	}
+	return nil
+}
+
+// appendFingerprintInput appends nothing without options, so that other fingerprints are those of earlier releases.
+func (o ExtensionOptions) appendFingerprintInput(input []byte) []byte {
+	if !o.HasAny() {
+		return input
+	}
+	input = binary.AppendUvarint(binary.AppendUvarint(append(input, 3), o.WriterEpoch), uint64(o.OriginalTime))
+	if o.TTLMilliseconds != nil {
+		input = binary.AppendUvarint(append(input, 1), *o.TTLMilliseconds)
+	}
+	if o.AcquiresWriter {
+		input = append(input, 2)
+	}
+	if o.Closes {
+		input = append(input, 3)
+	}
+	return input
+}
+
+// MoveToVersionedField moves a write with ExtensionOptions to the field of request that release 0.4.0 refuses.
+func MoveToVersionedField(request *pb.Request) {
+	if GetExtensionOptions(request.Commit).HasAny() {
+		request.CommitV3, request.Commit = request.Commit, nil
+	} else if request.Delete.GetWriterEpoch() != 0 {
+		request.DeleteV2, request.Delete = request.Delete, nil
+	}
+}
+
+// MoveFromVersionedField undoes MoveToVersionedField.
+func MoveFromVersionedField(request *pb.Request) {
+	if request.CommitV3 != nil {
+		request.Commit, request.CommitV3 = request.CommitV3, nil
+	} else if request.DeleteV2 != nil {
+		request.Delete, request.DeleteV2 = request.DeleteV2, nil
+	}
 }

@@ -31,6 +31,10 @@ func PrepareCommit(request *pb.CommitRequest) (Write, *pb.Error) {
 		ExpectedVersion: request.ExpectedVersion,
 		TruncateFrom:    request.TruncateFrom,
 		TrimBefore:      request.TrimBefore,
+		Extensions:      GetExtensionOptions(request),
+	}
+	if err := ValidateExtensionOptions(request); err != nil {
+		return Write{}, err
 	}
 	if err := write.setIdentifiers(request.SessionId, request.CommitId); err != nil {
 		return Write{}, err
@@ -48,7 +52,7 @@ func PrepareCommit(request *pb.CommitRequest) (Write, *pb.Error) {
 		}
 		write.Metadata = new(string(request.Metadata))
 	}
-	write.MessageCount = uint32(summary.MessageCount)
+	write.MessageCount, write.MessagesSize = uint32(summary.MessageCount), uint32(summary.Size)
 	write.setFingerprint(summary.Hash)
 	return write, nil
 }
@@ -75,6 +79,7 @@ func summarizeContent(request *pb.CommitRequest) (payload.Summary, *pb.Error) {
 // PrepareDelete validates request. The Write's SessionID does not alias request.
 func PrepareDelete(request *pb.DeleteRequest) (Write, *pb.Error) {
 	write := Write{IsDelete: true, ExpectedVersion: request.ExpectedVersion, IgnoresAppends: request.IgnoresAppends}
+	write.Extensions.WriterEpoch = request.WriterEpoch
 	if err := write.setIdentifiers(request.SessionId, request.CommitId); err != nil {
 		return Write{}, err
 	}
@@ -126,7 +131,7 @@ func (w *Write) setFingerprint(contentHash uint64) {
 		input = binary.LittleEndian.AppendUint64(append(input, 2), xxhash.Sum64String(*w.Metadata))
 	}
 	// IgnoresAppends is omitted, so that a retry has the same fingerprint on a node that does not know it.
-	w.Fingerprint = xxhash.Sum64(input)
+	w.Fingerprint = xxhash.Sum64(w.Extensions.appendFingerprintInput(input))
 }
 
 // NewCommitID returns a random commit ID in the SDKs' format.

@@ -73,6 +73,7 @@ func (c *connection) answerRequests(requests []*pb.Request) {
 	interceptor := c.node.cluster.getInterceptor()
 	reply := &pb.ResponseBatch{}
 	for _, request := range requests {
+		backend.MoveFromVersionedField(request)
 		response := interceptor(c.node.index, request, func() *pb.Response { return c.node.execute(request) })
 		if response != nil {
 			response.Id = request.Id

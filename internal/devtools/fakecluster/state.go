@@ -7,11 +7,16 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/keyspace"
+	evaluation "github.com/qcommit/qcommit/internal/session"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // PageMessageCount is the most messages in a read response. A long poll returns at once.
 const PageMessageCount = 100
+
+// EpochBase is the difference between a writer epoch and the version of its acquisition. No TTL expires.
+const EpochBase = 1 << 40
 
 type state struct {
 	lastVersion uint64
@@ -22,7 +27,8 @@ type state struct {
 type session struct {
 	version, rewriteVersion, firstIndex uint64
 	// messages includes the trimmed ones.
-	messages [][]byte
+	messages   [][]byte
+	extensions format.ExtensionValues
 }
 
 type result struct {
@@ -53,6 +59,8 @@ func (s *state) execute(request *pb.Request, sessionID string, route *pb.Route) 
 		return &pb.Response{
 			Stat: &pb.StatResponse{
 				Version: current.version, FirstIndex: current.firstIndex, NextIndex: uint64(len(current.messages)),
+				Closed: current.extensions.IsClosed, TtlMs: current.extensions.TTLMilliseconds,
+				WriterEpoch: current.extensions.WriterEpoch, Sequence: current.extensions.Sequence,
 			},
 		}
 	}
@@ -77,6 +85,10 @@ func (s *state) executeWrite(write backend.Write, err *pb.Error) *pb.Response {
 	if !exists {
 		current = &session{}
 	}
+	head := format.Head{Version: current.version, NextIndex: uint64(len(current.messages))}
+	if result := evaluation.CheckWriter(&write, head, &current.extensions); !result.IsAccepted() {
+		return result.Response
+	}
 	if write.ExpectedVersion != nil && *write.ExpectedVersion != current.version {
 		return &pb.Response{
 			Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: current.version},
@@ -91,7 +103,9 @@ func (s *state) executeWrite(write backend.Write, err *pb.Error) *pb.Response {
 		s.sessions[write.SessionID] = current
 		response.Commit = current.applyCommit(write, s.lastVersion)
 	}
-	s.results[write.DedupKey] = result{write.Fingerprint, response.CloneVT()}
+	if write.HasCommitID {
+		s.results[write.DedupKey] = result{write.Fingerprint, response.CloneVT()}
+	}
 	return response
 }
 
@@ -109,7 +123,12 @@ func (s *session) applyCommit(write backend.Write, version uint64) *pb.CommitRes
 	messages, _ := payload.Decode(write.Payload) // PrepareCommit has validated it.
 	firstIndex := uint64(len(s.messages))
 	s.version, s.messages = version, append(s.messages, messages...)
-	return &pb.CommitResponse{Version: version, FirstIndex: firstIndex, NextIndex: uint64(len(s.messages))}
+	response := &pb.CommitResponse{Version: version, FirstIndex: firstIndex, NextIndex: uint64(len(s.messages))}
+	if write.Extensions.AcquiresWriter {
+		response.WriterEpoch = EpochBase + version
+	}
+	evaluation.ApplyOptions(&write.Extensions, response.WriterEpoch, &s.extensions)
+	return response
 }
 
 func (s *session) readPage(request *pb.ReadRequest) *pb.ReadResponse {
@@ -125,7 +144,7 @@ func (s *session) readPage(request *pb.ReadRequest) *pb.ReadResponse {
 	}
 	return &pb.ReadResponse{
 		Messages: s.messages[first:next], FirstIndex: first, NextIndex: next, Version: s.version,
-		RewriteVersion: s.rewriteVersion, HasMore: next < end,
+		RewriteVersion: s.rewriteVersion, HasMore: next < end, Closed: s.extensions.IsClosed,
 	}
 }
 

@@ -23,6 +23,9 @@ var statusCodes = map[pb.ErrorCode]codes.Code{
 	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:   codes.DeadlineExceeded,
 	pb.ErrorCode_ERROR_CODE_NOT_LEADER:        codes.Unavailable,
 	pb.ErrorCode_ERROR_CODE_DATA_LOSS:         codes.DataLoss,
+	pb.ErrorCode_ERROR_CODE_WRITER_FENCED:     codes.FailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_SESSION_CLOSED:    codes.FailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_SEQUENCE_GAP:      codes.FailedPrecondition,
 }
 
 // ConvertError returns a status error with the API error in its details, or nil.

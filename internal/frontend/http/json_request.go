@@ -56,7 +56,8 @@ var requestDecoders = map[string]requestDecoder{
 	"delete": func(body []byte) (backend.Message, messageEncoding, error) {
 		request := new(pb.DeleteRequest)
 		return request, encodingJSON, decodeObject(body, jsonField{"session_id", &request.SessionId},
-			jsonField{"commit_id", &request.CommitId}, jsonField{"expected_version", &request.ExpectedVersion})
+			jsonField{"commit_id", &request.CommitId}, jsonField{"expected_version", &request.ExpectedVersion},
+			jsonField{"writer_epoch", (*positiveInteger)(&request.WriterEpoch)})
 	},
 	"delete_prefix": func(body []byte) (backend.Message, messageEncoding, error) {
 		request := new(pb.DeletePrefixRequest)
@@ -102,7 +103,11 @@ func decodeCommit(body []byte) (backend.Message, messageEncoding, error) {
 			jsonField{"encoding", &encoding}, jsonField{"commit_id", &request.CommitId},
 			jsonField{"expected_version", &request.ExpectedVersion},
 			jsonField{"truncate_from", &request.TruncateFrom}, jsonField{"trim_before", &request.TrimBefore},
-			jsonField{"metadata", &request.Metadata}, jsonField{"clear_metadata", &clearsMetadata})
+			jsonField{"metadata", &request.Metadata}, jsonField{"clear_metadata", &clearsMetadata},
+			jsonField{"acquire_writer", &request.AcquireWriter},
+			jsonField{"writer_epoch", (*positiveInteger)(&request.WriterEpoch)},
+			jsonField{"sequence", (*positiveInteger)(&request.Sequence)},
+			jsonField{"close", &request.Close}, jsonField{"ttl_ms", &request.TtlMs})
 	}
 	messages, remainder, isCut := messagetext.CutJSONArray(body, "messages", backend.MaxMessageCount)
 	if isCut && decodeFields(remainder) == nil {
@@ -127,6 +132,9 @@ type jsonField struct {
 	name   string
 	target any
 }
+
+// positiveInteger is a field whose protobuf form takes 0 for its absence. An explicit 0 would drop a condition.
+type positiveInteger uint64
 
 // permissiveSyntax accepts inside a message all that the JSON grammar does: duplicate names and
 // escaped lone surrogates. Invalid UTF-8 is checked separately.
@@ -232,6 +240,11 @@ func (d objectDecoder) readField(field jsonField) (err error) {
 		**target, err = d.readString(field.name)
 	case *uint64:
 		*target, err = d.readInteger(field.name, math.MaxUint64)
+	case *positiveInteger:
+		if number, err = d.readInteger(field.name, math.MaxUint64); err == nil && number == 0 {
+			err = newValueError(field.name, []byte("0"), "a positive integer")
+		}
+		*target = positiveInteger(number)
 	case **uint64:
 		number, err = d.readInteger(field.name, math.MaxUint64)
 		*target = &number

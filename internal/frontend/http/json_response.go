@@ -28,20 +28,30 @@ func encodeError(err *pb.Error) []byte {
 	if err.Code == pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT {
 		body = fmt.Appendf(body, `,"current_version":%d`, err.CurrentVersion)
 	}
-	return append(body, "}}\n"...)
+	body = appendNonzeroMember(body, "expected_sequence", err.ExpectedSequence)
+	return append(appendNonzeroMember(body, "is_fenced", err.IsFenced), "}}\n"...)
+}
+
+func appendNonzeroMember[T bool | uint64](body []byte, name string, value T) []byte {
+	if value == *new(T) {
+		return body
+	}
+	return fmt.Appendf(body, `,"%s":%v`, name, value)
 }
 
 // estimateJSONSize is a buffer's initial size. Base64 takes 4/3 of the size, and JSON syntax up to 4 times that of
 // a tiny message.
 func estimateJSONSize(response backend.Message) int { return response.SizeVT()*3/2 + 256 }
 
-// appendResponse appends the JSON object of response. Fields with zero values are present.
+// appendResponse appends the JSON object of response. Only the fields of docs/writers.md are omitted if zero.
 func appendResponse(body []byte, response backend.Message, encoding messageEncoding) ([]byte, error) {
 	body = append(body, '{')
 	switch response := response.(type) {
 	case *pb.CommitResponse:
 		body = fmt.Appendf(body, `"version":%d,"first_index":%d,"next_index":%d,"commit_time":"%s"`,
 			response.Version, response.FirstIndex, response.NextIndex, formatTime(response.CommitTime))
+		body = appendNonzeroMember(body, "writer_epoch", response.WriterEpoch)
+		body = appendNonzeroMember(body, "duplicate", response.Duplicate)
 	case *pb.DeleteResponse:
 		body = fmt.Appendf(body, `"deleted":%t`, response.Deleted)
 	case *pb.DeletePrefixResponse:
@@ -55,6 +65,9 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		body = fmt.Appendf(body, `"version":%d,"first_index":%d,"next_index":%d,"update_time":"%s","flushed":%t`,
 			response.Version, response.FirstIndex, response.NextIndex, formatTime(response.UpdateTime),
 			response.Flushed)
+		body = appendNonzeroMember(appendNonzeroMember(body, "closed", response.Closed), "ttl_ms", response.TtlMs)
+		body = appendNonzeroMember(body, "writer_epoch", response.WriterEpoch)
+		body = appendNonzeroMember(body, "sequence", response.Sequence)
 		body = messagetext.AppendMetadataMember(body, response.Metadata)
 	case *pb.ListResponse:
 		body = appendSessions(body, response)
@@ -66,7 +79,7 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		}
 		body = fmt.Appendf(body, `,"first_index":%d,"next_index":%d,"version":%d,"has_more":%t,"rewrite_version":%d`,
 			response.FirstIndex, response.NextIndex, response.Version, response.HasMore, response.RewriteVersion)
-		body = appendCommitTimes(body, response.CommitTimes)
+		body = appendCommitTimes(appendNonzeroMember(body, "closed", response.Closed), response.CommitTimes)
 	}
 	return append(body, "}\n"...), nil
 }

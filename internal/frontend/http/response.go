@@ -28,6 +28,9 @@ var httpStatuses = map[pb.ErrorCode]int{
 	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:   http.StatusGatewayTimeout,
 	pb.ErrorCode_ERROR_CODE_NOT_LEADER:        http.StatusServiceUnavailable,
 	pb.ErrorCode_ERROR_CODE_DATA_LOSS:         http.StatusInternalServerError,
+	pb.ErrorCode_ERROR_CODE_WRITER_FENCED:     http.StatusConflict,
+	pb.ErrorCode_ERROR_CODE_SESSION_CLOSED:    http.StatusConflict,
+	pb.ErrorCode_ERROR_CODE_SEQUENCE_GAP:      http.StatusConflict,
 }
 
 // writeError uses the status of the error's code if httpStatus is 0.

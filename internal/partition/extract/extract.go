@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -255,7 +256,8 @@ func (s *Session) addRecord(entryIndex uint64, r *session.Record) {
 	if r.Flags&(session.HasMetadata|session.IsDelete) != 0 {
 		metadata = r.Metadata
 	}
-	s.Head, s.KeptEndIndex = r.Head.WithStrings(metadata, r.Extensions), min(s.KeptEndIndex, firstIndex)
+	extensions := format.Extensions(strings.Clone(string(r.Extensions)))
+	s.Head, s.KeptEndIndex = r.Head.WithStrings(metadata, extensions), min(s.KeptEndIndex, firstIndex)
 	s.snapshotEndIndex = min(s.snapshotEndIndex, firstIndex)
 	s.HasMetadataRemoval = s.HasMetadataRemoval || r.Flags&session.RemovesMetadata != 0
 	s.HasRemoval = s.HasRemoval || r.Flags&session.HasRemoval != 0

@@ -108,7 +108,7 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 	}
 	high = min(high, collected.nextIndex)
 	response := &pb.ReadResponse{
-		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
+		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex, Closed: v.head.Extensions.IsClosed(),
 		Version: v.head.Version, RewriteVersion: max(v.head.RewriteVersion, v.manifest.HistoryVersion),
 	}
 	if request.WithCommitTimes {

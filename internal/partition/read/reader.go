@@ -87,8 +87,10 @@ func (r *Reader) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 	if format.IsUncertainVersion(view.manifest, head.Version) {
 		head.Metadata = ""
 	}
+	extensions := format.DecodeCurrentExtensions(head, view.manifest.HistoryVersion)
 	return &pb.StatResponse{
 		Version: head.Version, FirstIndex: head.FirstIndex, NextIndex: head.NextIndex, UpdateTime: head.UpdateTime,
-		Flushed: view.isFlushed, Metadata: copyMetadata(head),
+		Flushed: view.isFlushed, Metadata: copyMetadata(head), Closed: extensions.IsClosed,
+		TtlMs: extensions.TTLMilliseconds, WriterEpoch: extensions.WriterEpoch, Sequence: extensions.Sequence,
 	}, nil
 }

@@ -41,6 +41,8 @@ type Options struct {
 	Tasks *sched.Group
 	// FindRoute returns the cluster map's route for a hash, or nil.
 	FindRoute func(hash uint64) *pb.Route
+	// GetOriginID returns the ID of the cluster that created the data, which every restore keeps.
+	GetOriginID func() uint64
 
 	// BufferLimit, unless 0, bounds the unflushed bytes of all replicas on the node. So does the disk.
 	BufferLimit int64

@@ -11,8 +11,10 @@ import "slices"
 // as two restores of one backup.
 
 const (
-	// versionLimit keeps versions exact as JavaScript numbers.
-	versionLimit = 1 << 53
+	// epochBaseLimit bounds GetEpochBase.
+	epochBaseLimit = 1 << 40
+	// versionLimit keeps versions and writer epochs exact as JavaScript numbers.
+	versionLimit = 1<<53 - epochBaseLimit
 	// historySpan is the number of values from which a history version is drawn.
 	historySpan = 1 << 43
 	// reservedSpanCount spans below versionLimit are left to recoveries, which cannot be refused.

@@ -1,0 +1,145 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// extensionState has one session, whose committed head has version 7.
+type extensionState struct {
+	fakeState
+	extensions     format.Extensions
+	historyVersion uint64
+	isUnfinalized  bool
+}
+
+func (s *extensionState) GetHead(string, Key) (format.Head, error) {
+	return format.Head{Version: 7, NextIndex: 2, Extensions: s.extensions}, nil
+}
+
+func (s *extensionState) GetHistoryVersion() uint64 { return s.historyVersion }
+
+func (s *extensionState) AreExtensionsEnabled() bool { return !s.isUnfinalized }
+
+type extensionOptions = backend.ExtensionOptions
+
+func newAppend(options extensionOptions) backend.Write {
+	return backend.Write{MessageCount: 1, Extensions: options}
+}
+
+// describeWrite evaluates and proposes request, and returns its record too.
+func describeWrite(e *Evaluator, request backend.Write) (string, Record) {
+	write := Request{Write: &request}
+	var r Record
+	result := e.EvaluateWrite(write, testCommitTime, testCommitTime, &r)
+	switch {
+	case result.IsAccepted():
+		e.AddProposedWrite(write, &r)
+		if request.Extensions.AcquiresWriter {
+			response := e.FillResponse(&ResponseStorage{}, write, r.GetDedupRecord())
+			return fmt.Sprint("epoch ", response.Commit.WriterEpoch), r
+		}
+		return "applied", r
+	case result.Refusal != nil:
+		return "refused: " + result.Refusal.Code.Name(), r
+	case result.Response.Error != nil:
+		return result.Response.Error.Code.Name(), r
+	case result.Response.Commit.Duplicate:
+		return fmt.Sprint("duplicate at index ", result.Response.Commit.FirstIndex), r
+	}
+	return fmt.Sprint("first result with epoch ", result.Response.Commit.WriterEpoch), r
+}
+
+func TestWriterLifeCycle(t *testing.T) {
+	const first, second = 1008, 1012
+	acquisition := backend.Write{HasCommitID: true, Extensions: extensionOptions{AcquiresWriter: true}}
+	e := NewEvaluator(&extensionState{}, 7)
+	for index, step := range []struct {
+		write    backend.Write
+		expected string
+	}{
+		{newAppend(extensionOptions{WriterEpoch: first}), "writer_fenced"},
+		{acquisition, "epoch 1008"},
+		{newAppend(extensionOptions{WriterEpoch: first, Sequence: 2}), "sequence_gap"},
+		{newAppend(extensionOptions{WriterEpoch: first, Sequence: 1}), "applied"},
+		{newAppend(extensionOptions{}), "applied"},
+		{newAppend(extensionOptions{WriterEpoch: first, Sequence: 1}), "duplicate at index 4"},
+		{
+			backend.Write{
+				ExpectedVersion: new(uint64(1)), Extensions: extensionOptions{WriterEpoch: first, Sequence: 2},
+			},
+			"version_conflict",
+		},
+		{newAppend(extensionOptions{WriterEpoch: first, Sequence: 2}), "applied"},
+		{newAppend(extensionOptions{AcquiresWriter: true, WriterEpoch: first}), "epoch 1012"},
+		{acquisition, "first result with epoch 1008"},
+		{newAppend(extensionOptions{WriterEpoch: first, Sequence: 1}), "writer_fenced"},
+		{backend.Write{TruncateFrom: new(uint64), Extensions: extensionOptions{WriterEpoch: first}}, "writer_fenced"},
+		{backend.Write{IsDelete: true, Extensions: extensionOptions{WriterEpoch: first}}, "writer_fenced"},
+		{newAppend(extensionOptions{WriterEpoch: second, Sequence: 1}), "applied"},
+		{newAppend(extensionOptions{Closes: true}), "applied"},
+		{newAppend(extensionOptions{WriterEpoch: second, Sequence: 1}), "duplicate at index 8"},
+		{newAppend(extensionOptions{WriterEpoch: second, Sequence: 3}), "session_closed"},
+		{backend.Write{MessageCount: 1, TruncateFrom: new(uint64(0))}, "session_closed"},
+		{backend.Write{Extensions: extensionOptions{AcquiresWriter: true}}, "session_closed"},
+		{backend.Write{TruncateFrom: new(uint64(0)), Extensions: extensionOptions{Closes: true}}, "applied"},
+		{backend.Write{TrimBefore: new(uint64(0))}, "applied"},
+		{newAppend(extensionOptions{}), "session_closed"},
+		{backend.Write{IsDelete: true, Extensions: extensionOptions{WriterEpoch: second}}, "applied"},
+		{newAppend(extensionOptions{WriterEpoch: second, Sequence: 2}), "writer_fenced"},
+		{newAppend(extensionOptions{}), "applied"},
+		{newAppend(extensionOptions{WriterEpoch: second, Sequence: 2}), "writer_fenced"},
+	} {
+		if actual, _ := describeWrite(e, step.write); actual != step.expected {
+			t.Fatalf("step %d: got %q, expected %q", index, actual, step.expected)
+		}
+	}
+}
+
+func TestRestoreEndsOnlyTheWriter(t *testing.T) {
+	stored := format.ExtensionValues{WriterEpoch: 1005, Sequence: 3, TTLMilliseconds: 9}
+	e := NewEvaluator(&extensionState{extensions: stored.Encode().WithValue(200, "unknown"), historyVersion: 50}, 50)
+	for range 2 {
+		if actual, _ := describeWrite(e, newAppend(extensionOptions{WriterEpoch: 1005})); actual != "writer_fenced" {
+			t.Errorf("the writer from before the restore got %q, expected writer_fenced", actual)
+		}
+		_, r := describeWrite(e, newAppend(extensionOptions{}))
+		if r.Extensions.Decode().TTLMilliseconds != 9 || r.Extensions.GetValue(200) != "unknown" {
+			t.Errorf("the extensions are %q, expected the TTL and the unknown tag", r.Extensions)
+		}
+	}
+}
+
+func TestLeaderThatHasMissedTheFinalizationContinuesOnlyExistingExtensions(t *testing.T) {
+	stored := format.ExtensionValues{WriterEpoch: 1005}
+	expectedResults := map[format.Extensions]string{"": "refused: invalid_argument", stored.Encode(): "applied"}
+	for extensions, expected := range expectedResults {
+		e := NewEvaluator(&extensionState{extensions: extensions, isUnfinalized: true}, 7)
+		actual, _ := describeWrite(e, newAppend(extensionOptions{WriterEpoch: 1005, Sequence: 1}))
+		if actual != expected {
+			t.Errorf("with the extensions %q: got %q, expected %q", extensions, actual, expected)
+		}
+	}
+}
+
+func TestSequenceIsCheaperThanCommitID(t *testing.T) {
+	stored := format.ExtensionValues{WriterEpoch: 1 << 40, Sequence: 1000}
+	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
+	request, r := newAppend(extensionOptions{WriterEpoch: 1 << 40, Sequence: 1001}), new(Record)
+	allocationCount := testing.AllocsPerRun(1000, func() {
+		*r = Record{}
+		if !e.EvaluateWrite(Request{Write: &request}, testCommitTime, testCommitTime, r).IsAccepted() {
+			t.Fatal("the sequence was not accepted")
+		}
+	})
+	_, other := describeWrite(NewEvaluator(&extensionState{}, 7),
+		backend.Write{MessageCount: 1, HasCommitID: true, CommitIDTime: testCommitTime})
+	size, otherSize := len(AppendRecord(nil, 0, r, "", nil)), len(AppendRecord(nil, 0, &other, "", nil))
+	if allocationCount > 0 || size >= otherSize {
+		t.Errorf("a sequence takes %v allocations and %d bytes, expected none and fewer than a commit ID's %d",
+			allocationCount, size, otherSize)
+	}
+}

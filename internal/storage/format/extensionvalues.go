@@ -1,0 +1,119 @@
+package format
+
+import "encoding/binary"
+
+// The tags that this binary knows. Each value consists of uvarints. docs/bucket-format.md has their layouts.
+const (
+	sizeTag ExtensionTag = iota + 1
+	writerTag
+	closedTag
+	ttlTag
+	originalTimeTag
+)
+
+// MaxKnownExtensionsSize bounds the encoding of ExtensionValues without unknown tags.
+const MaxKnownExtensionsSize = 5*2 + 7*binary.MaxVarintLen64
+
+// ExtensionValues is the decoded form of Extensions. The zero value is that of a session without any.
+type ExtensionValues struct {
+	// With HasSize, CountedBytes is the uncompressed size of the session's messages after its first UncountedCount.
+	// Without it, no message is counted.
+	CountedBytes, UncountedCount uint64
+	HasSize                      bool
+	IsClosed                     bool
+	// WriterEpoch is 0 if the session has no writer, and Sequence before the writer's first one.
+	WriterEpoch, Sequence uint64
+	// TTLMilliseconds is 0 if the session has no TTL.
+	TTLMilliseconds uint64
+	// OriginalTime, unless 0, is reported instead of the head's UpdateTime.
+	OriginalTime int64
+	// unknown has the fields with higher tags.
+	unknown Extensions
+}
+
+// Decode does not allocate. The result refers to the memory of e.
+func (e Extensions) Decode() (values ExtensionValues) {
+	for ; e != "" && ExtensionTag(e[0]) <= originalTimeTag; e = e[e.getFieldSize():] {
+		first, remainder := cutUvarint(string(e[2:e.getFieldSize()]))
+		second, _ := cutUvarint(remainder)
+		switch ExtensionTag(e[0]) {
+		case sizeTag:
+			values.HasSize, values.CountedBytes, values.UncountedCount = true, first, second
+		case writerTag:
+			values.WriterEpoch, values.Sequence = first, second
+		case closedTag:
+			values.IsClosed = true
+		case ttlTag:
+			values.TTLMilliseconds = first
+		case originalTimeTag:
+			values.OriginalTime = int64(first)
+		}
+	}
+	values.unknown = e
+	return values
+}
+
+// cutUvarint returns 0 for an empty text, so a value can omit a last number that is 0.
+func cutUvarint(text string) (value uint64, remainder string) {
+	for index := range len(text) {
+		value |= uint64(text[index]&0x7f) << (7 * index)
+		if text[index] < 0x80 {
+			return value, text[index+1:]
+		}
+	}
+	return value, ""
+}
+
+// IsClosed reports whether the session refuses appends.
+func (e Extensions) IsClosed() bool { return e.GetValue(closedTag) != "" }
+
+// GetEncodedSizeLimit bounds the bytes that AppendEncoding adds.
+func (v *ExtensionValues) GetEncodedSizeLimit() int { return MaxKnownExtensionsSize + len(v.unknown) }
+
+// AppendEncoding appends the Extensions that decode to v.
+func (v *ExtensionValues) AppendEncoding(buffer []byte) []byte {
+	if v.HasSize {
+		buffer = appendExtension(buffer, sizeTag, v.CountedBytes, v.UncountedCount)
+	}
+	if v.WriterEpoch != 0 {
+		buffer = appendExtension(buffer, writerTag, v.WriterEpoch, v.Sequence)
+	}
+	if v.IsClosed {
+		buffer = appendExtension(buffer, closedTag, 1, 0)
+	}
+	if v.TTLMilliseconds != 0 {
+		buffer = appendExtension(buffer, ttlTag, v.TTLMilliseconds, 0)
+	}
+	if v.OriginalTime != 0 {
+		buffer = appendExtension(buffer, originalTimeTag, uint64(v.OriginalTime), 0)
+	}
+	return append(buffer, v.unknown...)
+}
+
+// Encode returns the Extensions that decode to v.
+func (v *ExtensionValues) Encode() Extensions { return Extensions(v.AppendEncoding(nil)) }
+
+func appendExtension(buffer []byte, tag ExtensionTag, first, second uint64) []byte {
+	start := len(buffer)
+	buffer = binary.AppendUvarint(append(buffer, byte(tag), 0), first)
+	if second != 0 {
+		buffer = binary.AppendUvarint(buffer, second)
+	}
+	buffer[start+1] = byte(len(buffer) - start - 2)
+	return buffer
+}
+
+// DecodeCurrentExtensions returns the extensions of head without a writer that a restore or a recovery has ended. Those
+// can lose acknowledged sequences, and even the acquisition that had fenced the writer.
+func DecodeCurrentExtensions(head Head, historyVersion uint64) ExtensionValues {
+	values := head.Extensions.Decode()
+	if head.Version <= historyVersion {
+		values.WriterEpoch, values.Sequence = 0, 0
+	}
+	return values
+}
+
+// GetEpochBase returns the difference between a writer epoch and the version of the commit that has acquired it. No
+// version is reused within a cluster and its restores, which share originID. The base separates unrelated clusters,
+// between which a session can move by an import.
+func GetEpochBase(originID uint64) uint64 { return originID % epochBaseLimit }
