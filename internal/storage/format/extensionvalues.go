@@ -1,6 +1,9 @@
 package format
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // The tags that this binary knows. Each value consists of uvarints. docs/bucket-format.md has their layouts.
 const (
@@ -117,3 +120,17 @@ func DecodeCurrentExtensions(head Head, historyVersion uint64) ExtensionValues {
 // version is reused within a cluster and its restores, which share originID. The base separates unrelated clusters,
 // between which a session can move by an import.
 func GetEpochBase(originID uint64) uint64 { return originID % epochBaseLimit }
+
+// GetTTL returns 0 if the session has none.
+func (e Extensions) GetTTL() time.Duration {
+	milliseconds, _ := cutUvarint(e.GetValue(ttlTag))
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// GetTTLDeadline returns the time, in Unix microseconds, at which the TTL of a session ends by the wall clock, or 0.
+func GetTTLDeadline(updateTime int64, extensions Extensions) int64 {
+	if ttl := extensions.GetTTL(); ttl != 0 {
+		return updateTime + ttl.Microseconds()
+	}
+	return 0
+}
