@@ -64,6 +64,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:7400", "`address` for gRPC clients and other nodes")
 	flags.StringVar(&options.HTTPListenAddress, "http-listen", "127.0.0.1:7401",
 		"`address` for the HTTP API, metrics and the status page")
+	flags.Var(&options.AllowedOrigins, "allowed-origins",
+		"origins whose web pages may use the HTTP API, such as https://app.example.com (default: none)")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "",
 		"`address` at which others reach --listen (default: --listen)")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; a partition's replicas are spread over zones")

@@ -1,5 +1,8 @@
 import { defineConfig } from "vitest/config";
 
+/** The tests of these files run over both transports. */
+const bothTransportFiles = ["client", "delete-prefix", "failover", "metadata", "watch"];
+
 export default defineConfig({
   test: {
     // The LangGraph validation suite uses the global test functions.
@@ -7,6 +10,17 @@ export default defineConfig({
     fileParallelism: false,
     testTimeout: 60_000,
     hookTimeout: 120_000,
+    projects: [
+      { extends: true, test: { name: "framed" } },
+      {
+        extends: true,
+        test: {
+          name: "fetch",
+          include: [`test/{${bothTransportFiles.join()}}.test.ts`],
+          env: { QCOMMIT_TEST_TRANSPORT: "fetch" },
+        },
+      },
+    ],
     env: {
       OPENAI_AGENTS_DISABLE_TRACING: "1",
       LANGSMITH_TRACING: "false",

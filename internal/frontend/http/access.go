@@ -27,7 +27,7 @@ func newPermissionError(format string, arguments ...any) *pb.Error {
 
 // authorizeHTTP returns the caller, which is nil for accessPublic and accessWatch.
 func (s *Server) authorizeHTTP(request *http.Request, access httpAccess) (*security.Principal, *pb.Error) {
-	if err := s.refuseWebPages(request); err != nil || access == accessPublic || access == accessWatch {
+	if err := s.refuseWebPages(request, access); err != nil || access == accessPublic || access == accessWatch {
 		return nil, err
 	}
 	authorization := request.Header.Get("Authorization")
@@ -51,8 +51,11 @@ func (s *Server) authorizeHTTP(request *http.Request, access httpAccess) (*secur
 	return principal, err
 }
 
-// refuseWebPages refuses a request that a browser sent for another site.
-func (s *Server) refuseWebPages(request *http.Request) *pb.Error {
+// refuseWebPages refuses a request that a browser sent for another site, unless that has an allowed origin.
+func (s *Server) refuseWebPages(request *http.Request, access httpAccess) *pb.Error {
+	if s.isOriginAllowed(request, access) {
+		return nil
+	}
 	// After DNS rebinding a page is same-origin with the node, but its Host is the page's own name.
 	// With TLS the handshake fails instead. A browser always sends Host, but a load balancer's probe may not.
 	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
@@ -63,7 +66,8 @@ func (s *Server) refuseWebPages(request *http.Request) *pb.Error {
 	}
 	origin := request.Header.Get("Origin")
 	if origin != "" && origin != "http://"+request.Host && origin != "https://"+request.Host {
-		return newPermissionError("Origin is %.200q; cross-origin requests are refused", origin)
+		return newPermissionError("Origin is %.200q; cross-origin requests are refused, except for operations "+
+			"on sessions from the node's --allowed-origins", origin)
 	}
 	site := request.Header.Get("Sec-Fetch-Site")
 	if site != "" && site != "none" && site != "same-origin" && request.URL.Path != statusPagePath {

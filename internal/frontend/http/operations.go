@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"mime"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -20,12 +19,17 @@ import (
 	"github.com/qcommit/qcommit/internal/security"
 )
 
-func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
+func (s *Server) newOperationHandler(decodeJSON requestDecoder) httpHandler {
+	decoders := map[string]requestDecoder{
+		jsonContentType: decodeJSON, protobufContentType: newProtobufDecoder(decodeJSON),
+	}
 	return func(writer http.ResponseWriter, request *http.Request, principal *security.Principal) error {
-		// A browser sends this type to another origin only after a preflight, which the node refuses.
-		contentType := request.Header.Get("Content-Type")
-		if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != jsonContentType {
-			return backend.NewInvalidArgumentError("Content-Type is %.200q; expected %s", contentType, jsonContentType)
+		// A browser sends these types to another origin only after a preflight.
+		mediaType := getMediaType(request)
+		decode := decoders[mediaType]
+		if decode == nil {
+			return backend.NewInvalidArgumentError("Content-Type is %.200q; expected %s or %s",
+				request.Header.Get("Content-Type"), jsonContentType, protobufContentType)
 		}
 		// An ignored dry_run or expected_version would remove data. The query is not quoted: it can have a credential.
 		if request.URL.RawQuery != "" {
@@ -41,16 +45,25 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		buffer := grpcwire.BufferPool.Get(estimateJSONSize(response))
 		defer grpcwire.BufferPool.Put(buffer)
 		var body []byte
-		bulk.RunIfLarge(len(*buffer), func() { body, err = appendResponse((*buffer)[:0], response, encoding) })
+		bulk.RunIfLarge(len(*buffer), func() { body, err = encodeResponse(*buffer, response, encoding) })
 		if err != nil {
 			return err
 		}
 		output := &getConnection(request.Context()).Output
 		output.StartTransfer()
 		defer output.EndTransfer()
-		s.writeBody(writer, http.StatusOK, jsonContentType, body)
+		s.writeBody(writer, http.StatusOK, mediaType, body)
 		return nil
 	}
+}
+
+// encodeResponse requires a buffer of estimateJSONSize bytes.
+func encodeResponse(buffer []byte, response backend.Message, encoding messageEncoding) ([]byte, error) {
+	if encoding != encodingProtobuf {
+		return appendResponse(buffer[:0], response, encoding)
+	}
+	size, err := response.MarshalToSizedBufferVT(buffer)
+	return buffer[len(buffer)-size:], err
 }
 
 func (s *Server) executeOperation(

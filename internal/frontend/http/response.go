@@ -49,8 +49,12 @@ func (s *Server) writeError(writer http.ResponseWriter, request *http.Request, e
 	if isLarge {
 		writer.Header().Set("Connection", "close")
 	}
-	s.writeBody(writer, cmp.Or(httpStatus, httpStatuses[err.Code], http.StatusInternalServerError),
-		jsonContentType, encodeError(err))
+	httpStatus = cmp.Or(httpStatus, httpStatuses[err.Code], http.StatusInternalServerError)
+	if getMediaType(request) == protobufContentType {
+		s.writeBody(writer, httpStatus, protobufContentType, encodeProtobufError(err))
+	} else {
+		s.writeBody(writer, httpStatus, jsonContentType, encodeError(err))
+	}
 	if isLarge && controller.Flush() == nil {
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedSize)
 	}

@@ -71,6 +71,7 @@ func (s *Server) newHTTPRoutes() map[string]httpRoute {
 		"/healthz":  {http.MethodGet, accessPublic, s.newProbeHandler(func() error { return nil })},
 		"/readyz":   {http.MethodGet, accessPublic, s.newProbeHandler(s.pipeline.GetReadiness)},
 		"/v1/watch": {http.MethodGet, accessWatch, s.serveWatch},
+		"/v1/ping":  {http.MethodGet, accessWatch, s.servePing},
 		"/debug/":   {"", accessDebug, adaptHandler(debug)},
 	}
 	for name, decode := range requestDecoders {
@@ -106,6 +107,13 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 		s.writeError(writer, request, newUnknownPathError(request), 0)
 		return
 	}
+	if s.isOriginAllowed(request, route.access) {
+		shareResponse(writer, request)
+		if request.Method == http.MethodOptions {
+			answerPreflight(writer, request, route.method)
+			return
+		}
+	}
 	isHead := route.method == http.MethodGet && request.Method == http.MethodHead
 	if route.method != "" && route.method != request.Method && !isHead {
 		writer.Header().Set("Allow", route.method)
@@ -134,6 +142,18 @@ func (s *Server) newProbeHandler(check func() error) httpHandler {
 		s.writeBody(writer, http.StatusOK, jsonContentType, []byte(`{"status":"ok"}`+"\n"))
 		return nil
 	}
+}
+
+// servePing lets a client check its URL, its origin and its token. A client of only tickets has no token.
+func (s *Server) servePing(writer http.ResponseWriter, request *http.Request, _ *security.Principal) error {
+	if authorization := request.Header.Get("Authorization"); authorization != "" {
+		if _, err := s.pipeline.Options.Security.Authenticate(security.ParseCredential(authorization, nil)); err != nil {
+			return err
+		}
+	}
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("Content-Type", protobufContentType)
+	return nil
 }
 
 func (s *Server) serveStatus(writer http.ResponseWriter, request *http.Request, _ *security.Principal) error {

@@ -1,6 +1,6 @@
 // Package http serves a node's HTTP listener: the JSON API, event streams, probes, metrics and the status page.
 //
-// It owns routing, authentication, the refusal of cross-site requests, and the JSON encoding. Each operation on
+// It owns routing, authentication, the rules for cross-origin requests, and the encodings. Each operation on
 // sessions is a frontend.Call.
 package http
 
@@ -31,6 +31,8 @@ type Options struct {
 	Gatherer  prometheus.Gatherer
 	// FaultHandler is mounted at /debug/faults.
 	FaultHandler http.Handler
+	// AllowedOrigins is empty to refuse every cross-origin request.
+	AllowedOrigins Origins
 }
 
 // Server serves one HTTP listener.

@@ -222,6 +222,7 @@ type fixtureOptions struct {
 
 	GetStatus       func(context.Context) (proto.Message, error)
 	FaultHandler    http.Handler
+	AllowedOrigins  httpapi.Origins
 	Admin           pb.AdminServer
 	MaxConnections  int
 	CreateSpoolFile func() (*os.File, error)
@@ -278,7 +279,10 @@ func startFixture(t testing.TB, options fixtureOptions) *fixture {
 			ClientRouting: options.ClientRouting, StallTimeout: options.StallTimeout,
 			RequestTimeout: options.RequestTimeout, CheckPeer: options.CheckPeer,
 		},
-		HTTP:  httpapi.Options{GetStatus: options.GetStatus, Gatherer: registry, FaultHandler: options.FaultHandler},
+		HTTP: httpapi.Options{
+			GetStatus: options.GetStatus, Gatherer: registry, FaultHandler: options.FaultHandler,
+			AllowedOrigins: options.AllowedOrigins,
+		},
 		Admin: options.Admin, MaxConnections: options.MaxConnections, CreateSpoolFile: options.CreateSpoolFile,
 	})
 	requireNoError(t, err)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/frontend"
+	httpapi "github.com/qcommit/qcommit/internal/frontend/http"
 	"github.com/qcommit/qcommit/internal/frontend/routing"
 	"github.com/qcommit/qcommit/internal/frontend/server"
 	"github.com/qcommit/qcommit/internal/network/poller"
@@ -53,6 +54,8 @@ type Options struct {
 	// ShutdownDelay is the minimum time for which the node serves as unready before its listeners close.
 	ShutdownDelay time.Duration
 	ClientRouting routing.Mode
+	// AllowedOrigins has the origins whose web pages may use the HTTP API.
+	AllowedOrigins httpapi.Origins
 	// AllowsVersionedBucket is the operator's confirmation that noncurrent versions expire.
 	AllowsVersionedBucket bool
 	// Security is nil for a node without TLS and tokens.
@@ -176,7 +179,7 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 		},
 		CreateSpoolFile: func() (*os.File, error) { return createSpoolFile(directory, options.DataDirectory) },
 	}
-	serverOptions.HTTP.Gatherer = registry
+	serverOptions.HTTP.Gatherer, serverOptions.HTTP.AllowedOrigins = registry, options.AllowedOrigins
 	reporter := &processReporter{options: options, storeHealth: storeHealth}
 	config.DescribeProcess = reporter.describeProcess
 	serverOptions.HTTP.FaultHandler, err = options.Faults.installFaults(&config, network)

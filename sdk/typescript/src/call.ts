@@ -1,7 +1,8 @@
+import { addJitter, getBackoffMs } from "./backoff.js";
 import type { Attempt, TrafficClass } from "./connection.js";
 import { estimateSize } from "./encoding.js";
 import { OutcomeUnknownError, type QcommitError, UnavailableError } from "./errors.js";
-import { convertFailure, pb } from "./wire.js";
+import { convertFailure, isBackpressure, isLeaderFailure, pb } from "./wire.js";
 
 /** The encoded size from which a commit uses the connection for large commits. */
 const largeCommitSize = 64 << 10;
@@ -10,6 +11,14 @@ const maxSharedMessageCount = 32;
 const maxSharedPageSize = 64 << 10;
 /** Below the time in which followers replace a silent leader, so that the route watches are there before that. */
 export const overdueDelayMs = 100;
+/** No retry starts this close to the deadline: a timeout in flight would turn buffer_full into outcome_unknown. */
+export const minAttemptDurationMs = 50;
+export const defaultTimeoutMs = 30_000;
+
+// The reasons of `createInterruptionError`.
+export const closedReason = "the client is closed";
+export const abortedReason = "the request was aborted";
+export const timeoutReason = "the request timed out";
 
 /** What a request addresses: a session, or the partition of `hash`. */
 export interface Target {
@@ -78,7 +87,7 @@ export class Call {
   /** Returns the request of `attempt`, which is sent at `now`. */
   createRequest({ id, precedingCommitIds, connection }: Attempt, now: number): pb.Request {
     const { operation } = this;
-    if (operation.read?.waitMs) operation.read.waitMs = roundDuration(this.#waitMs - (now - this.startTime));
+    this.updateWait(now);
     let age: pb.WriteAge | undefined;
     if (this.hasCallerCommitId) {
       const wallTime = Date.now();
@@ -91,6 +100,28 @@ export class Call {
       age = { callMs, connectionMs: Math.floor(now - connection.startTime) };
     }
     return { id, operation, precedingCommitIds, timeoutMs: roundDuration(this.deadline - now), age };
+  }
+
+  /** Limits a long poll to the remainder of its wait, and returns that. It is 0 for any other request. */
+  updateWait(now: number): number {
+    const { read } = this.operation;
+    return read?.waitMs ? (read.waitMs = roundDuration(this.#waitMs - (now - this.startTime))) : 0;
+  }
+
+  /** Returns the delay before the next attempt, or undefined if the call fails with `createError(failure)`. */
+  recordFailure(failure: pb.Error, isSent: boolean, failOnBufferFull = false): number | undefined {
+    const { code } = failure;
+    if (code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && this.commitId !== undefined) this.isOutcomeUnknown = true;
+    if (isBackpressure(failure)) {
+      const delayMs = Math.max(getBackoffMs(++this.failureCount), addJitter(failure.retryAfterMs));
+      const isFinal =
+        (failOnBufferFull && code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) ||
+        this.deadline - performance.now() < delayMs + minAttemptDurationMs;
+      return isFinal && !this.isOutcomeUnknown ? undefined : delayMs;
+    }
+    if (!isLeaderFailure(failure)) return undefined;
+    // The first failure has no delay. The later ones are for a request that fails while others succeed.
+    return code === pb.ErrorCode.ERROR_CODE_NOT_LEADER || !isSent ? 0 : getBackoffMs(this.failureCount++);
   }
 
   isOverdue(now: number): boolean {
@@ -133,6 +164,6 @@ export class Call {
 }
 
 /** Rounds up, and returns at least 1, because the protocol takes 0 for an absent value. */
-function roundDuration(durationMs: number): number {
+export function roundDuration(durationMs: number): number {
   return Math.min(Math.max(Math.ceil(durationMs), 1), 2 ** 32 - 1);
 }

@@ -1,26 +1,27 @@
-import loadXxhash from "xxhash-wasm";
 import { createCommitId } from "./commit-id.js";
 import { formatCursor, parseCursor } from "./cursor.js";
 import { deletePages } from "./delete-prefix.js";
-import { Dispatcher } from "./dispatcher.js";
 import { HistoryChangedError, NotFoundError } from "./errors.js";
-import { flushPartitions, type HashFunction, listSessions } from "./fanout.js";
+import { FetchTransport } from "./fetch-transport.js";
+import { connectFramed } from "./framed-transport.js";
 import {
   clientSchema,
   commitSchema,
   copyOptions,
   deletePrefixSchema,
+  hasUrls,
   listSchema,
   maxListLimit,
   rangeSchema,
   readSchema,
   requestSchema,
-  validateEndpoints,
+  validateClientOptions,
   validateOptions,
   watchSchema,
   writeSchema,
 } from "./options.js";
 import { iteratePages, watchPages } from "./page-reader.js";
+import type { Transport } from "./transport.js";
 import type * as types from "./types.js";
 import { convertMessages, validateKey, validateSessionId } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
@@ -29,25 +30,20 @@ const maxHistoryReadCount = 5;
 
 /** A client of a qcommit cluster. Share one in a process: it batches concurrent requests. */
 export class QcommitClient {
-  readonly #dispatcher: Dispatcher;
-  readonly #hashId: HashFunction;
+  readonly #transport: Transport;
 
-  private constructor(options: types.ClientOptions, hashId: HashFunction) {
-    this.#dispatcher = new Dispatcher(options);
-    this.#hashId = hashId;
+  private constructor(transport: Transport) {
+    this.#transport = transport;
   }
 
   /** Returns a client once any endpoint has answered. It keeps the process alive only during requests. */
   static async connect(options: types.ClientOptions): Promise<QcommitClient> {
     options = copyOptions(options, clientSchema);
-    validateOptions(options, clientSchema);
-    validateEndpoints("endpoints", options.endpoints);
+    validateClientOptions(options);
     options.endpoints = [...options.endpoints];
     options.tls &&= { ca: options.tls.ca && Buffer.from(options.tls.ca) };
-    const xxhash = await loadXxhash();
-    const client = new QcommitClient(options, (sessionId) => xxhash.h64(sessionId));
-    await client.#dispatcher.connect();
-    return client;
+    const transport = hasUrls(options.endpoints) ? new FetchTransport(options).connect() : connectFramed(options);
+    return new QcommitClient(await transport);
   }
 
   /**
@@ -90,10 +86,8 @@ export class QcommitClient {
     validateKey("prefix", prefix);
     options = copyOptions(options, deletePrefixSchema);
     validateOptions(options, deletePrefixSchema);
-    // Any node can execute the request. The hash spreads different prefixes over the nodes.
-    const target = { hash: this.#hashId(prefix) };
     return deletePages(async (cursor, dryRun) => {
-      const response = await this.#dispatcher.execute({ deletePrefix: { prefix, cursor, dryRun } }, target, options);
+      const response = await this.#transport.execute({ deletePrefix: { prefix, cursor, dryRun } }, prefix, options);
       return getResult(response, "deletePrefix");
     }, options);
   }
@@ -154,7 +148,7 @@ export class QcommitClient {
   async *#watchSession(sessionId: string, options: types.WatchOptions): AsyncGenerator<types.WatchPage, void> {
     validateOptions(options, watchSchema);
     validateSessionId(sessionId);
-    const hash = this.#hashId(sessionId);
+    const hash = this.#transport.hashId(sessionId);
     const { cursor, ...range } = options;
     const start = cursor ? { ...range, ...parseCursor(hash, cursor), lastCount: undefined } : range;
     for await (const page of watchPages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), start)) {
@@ -165,7 +159,7 @@ export class QcommitClient {
   /** Returns the position after `page`, from which any watch can resume. */
   formatCursor(sessionId: string, page: types.Page): string {
     validateSessionId(sessionId);
-    return formatCursor(this.#hashId(sessionId), page);
+    return formatCursor(this.#transport.hashId(sessionId), page);
   }
 
   /** Returns the version, index range and metadata of a session. */
@@ -178,7 +172,7 @@ export class QcommitClient {
   async list(options: types.ListOptions = {}): Promise<types.SessionList> {
     options = copyOptions(options, listSchema);
     validateOptions(options, listSchema);
-    return listSessions(this.#dispatcher, this.#hashId, options);
+    return this.#transport.list(options);
   }
 
   /** Iterates over every session whose ID starts with `prefix`, sorted by ID. */
@@ -202,18 +196,17 @@ export class QcommitClient {
   async flush(sessionId?: string, options: types.RequestOptions = {}): Promise<void> {
     options = copyOptions(options, requestSchema);
     validateOptions(options, requestSchema);
-    if (sessionId === undefined) return flushPartitions(this.#dispatcher, options);
-    validateSessionId(sessionId);
-    await this.#execute(sessionId, { flushPartition: { firstHash: this.#hashId(sessionId) } }, options);
+    if (sessionId !== undefined) validateSessionId(sessionId);
+    await this.#transport.flush(sessionId, options);
   }
 
   /** Fails the incomplete requests and closes the connections. */
   close(): void {
-    this.#dispatcher.close();
+    this.#transport.close();
   }
 
   #execute(sessionId: string, operation: pb.Operation, options: types.RequestOptions): Promise<pb.Response> {
     validateSessionId(sessionId);
-    return this.#dispatcher.execute(operation, { sessionId, hash: this.#hashId(sessionId) }, options);
+    return this.#transport.execute(operation, sessionId, options);
   }
 }

@@ -1,5 +1,3 @@
-import { randomUUID } from "node:crypto";
-
 // The IDs of one millisecond share their time and their random part.
 let prefix = "";
 let prefixTime = 0;
@@ -12,7 +10,9 @@ export function createCommitId(): string {
   const now = Date.now();
   if (now !== prefixTime) {
     prefixTime = now;
-    prefix = `qc1-${(now * 1000).toString(16).padStart(14, "0")}-${randomUUID()}-`;
+    // A page without HTTPS has no crypto.randomUUID.
+    const randomPart = Buffer.from(crypto.getRandomValues(new Uint8Array(16))).toString("hex");
+    prefix = `qc1-${(now * 1000).toString(16).padStart(14, "0")}-${randomPart}-`;
     sequence = 0;
   }
   return prefix + String(sequence++);

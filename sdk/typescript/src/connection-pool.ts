@@ -1,11 +1,10 @@
 import { type AnnouncementHandler, Connection, type TrafficClass } from "./connection.js";
 import { type Dialer, hasIpAddress } from "./dialer.js";
+import { maxTimerDelayMs } from "./interruption.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
 /** How long a node has to return the partition map before the next one is also asked. */
 const hedgeDelayMs = 100;
-/** `setTimeout` replaces a longer delay with 1 ms. */
-const maxTimerDelayMs = 2 ** 31 - 1;
 
 /** The connections of a client, each opened on first use. */
 export class ConnectionPool {

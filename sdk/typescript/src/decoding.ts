@@ -20,6 +20,25 @@ export function decodeBatch(message: Buffer): pb.ResponseBatch {
   return batch;
 }
 
+const httpDecoders = {
+  commit: decodeCommit,
+  delete: decodeDelete,
+  deletePrefix: decodeDeletePrefix,
+  read: decodeRead,
+  stat: decodeStat,
+  list: decodeList,
+  flush: () => ({}),
+};
+
+/** Decodes the body of a successful HTTP response. */
+export function decodeResult(name: pb.HttpOperationName, body: Buffer): pb.Response {
+  return { id: 0, [name]: httpDecoders[name](new FieldReader(body)) };
+}
+
+export function decodeFailure(body: Buffer): pb.Error {
+  return decodeError(new FieldReader(body));
+}
+
 function convertTime(microseconds: number): Date {
   return new Date(microseconds / 1000);
 }
@@ -97,6 +116,17 @@ function decodeStat(reader: FieldReader): types.SessionStatus {
     else if (reader.fieldNumber === 6) metadata = Buffer.from(reader.getBytes());
   }
   return { version, firstIndex, nextIndex, updateTime: convertTime(updateTime), flushed, metadata };
+}
+
+function decodeList(reader: FieldReader): types.SessionList {
+  const page: types.SessionList = { sessions: [], cursor: undefined };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) {
+      const { sessionId, version, updateTime, metadata } = decodeSummary(reader.getMessage());
+      page.sessions.push({ sessionId, version, updateTime, metadata });
+    } else if (reader.fieldNumber === 2) page.cursor = reader.getString();
+  }
+  return page;
 }
 
 function decodeListPartition(reader: FieldReader): pb.ListPartitionResponse {

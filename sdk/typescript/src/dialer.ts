@@ -2,8 +2,8 @@
 import type { SecureContext } from "node:tls";
 import { BatchStream, loadTls, type StreamHandler, type Target } from "./batch-stream.js";
 import { encodeHello } from "./encoding.js";
-import { InvalidArgumentError } from "./errors.js";
 import type { ClientOptions } from "./types.js";
+import { parseToken } from "./validation.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
 const dns = process.getBuiltinModule("node:dns");
@@ -127,11 +127,8 @@ export class Dialer {
   readonly #token: string;
   readonly #secureContext: SecureContext | undefined;
 
-  constructor({ tls, token = "" }: ClientOptions) {
-    this.#token = token.trim();
-    if (!/^[ -~]*$/.test(this.#token)) {
-      throw new InvalidArgumentError("token contains a character other than printable ASCII");
-    }
+  constructor({ tls, token }: ClientOptions) {
+    this.#token = parseToken(token);
     if (tls) this.#secureContext = loadTls().createSecureContext({ ca: tls.ca && Buffer.from(tls.ca) });
   }
 

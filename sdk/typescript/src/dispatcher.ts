@@ -1,11 +1,11 @@
-import { addJitter, getBackoffMs } from "./backoff.js";
-import { Call, type Target } from "./call.js";
+import { abortedReason, Call, closedReason, defaultTimeoutMs, type Target, timeoutReason } from "./call.js";
 import { CallQueue } from "./call-queue.js";
 import type { Attempt, Connection } from "./connection.js";
 import { ConnectionPool } from "./connection-pool.js";
 import { Dialer } from "./dialer.js";
-import { BufferFullError, type QcommitError } from "./errors.js";
+import type { QcommitError } from "./errors.js";
 import { Failover } from "./failover.js";
+import { InFlightLimit } from "./in-flight-limit.js";
 import { RouteLoader } from "./route-loader.js";
 import { type Partition, RoutingTable } from "./routing.js";
 import { SweepTimer } from "./sweep-timer.js";
@@ -19,9 +19,6 @@ const sweepIntervalMs = 25;
 const maxFirstSweepDelayMs = 75;
 /** Below this number of calls, a small read uses the connection for small writes. It bounds their delay. */
 const maxSharedReadCount = 8;
-/** No retry starts this close to the deadline: a timeout in flight would turn buffer_full into outcome_unknown. */
-const minAttemptDurationMs = 50;
-const closedReason = "the client is closed";
 
 /** Routes each request to its partition's leader, and retries it until it has a result or a timeout. */
 export class Dispatcher {
@@ -33,16 +30,12 @@ export class Dispatcher {
   readonly #calls = new TransientMap<Call, CallQueue>();
   readonly #writeQueues = new TransientMap<string | undefined, CallQueue>();
   readonly #timeoutMs: number;
-  readonly #maxInFlightCount: number;
-  readonly #maxInFlightBytes: number;
-  #inFlightBytes = 0;
+  readonly #limit: InFlightLimit;
   readonly #sweepTimer = new SweepTimer(() => this.#sweep());
-  #isClosed = false;
 
   constructor(private readonly options: ClientOptions) {
-    this.#timeoutMs = options.timeoutMs ?? 30_000;
-    this.#maxInFlightCount = options.maxInFlightCount ?? 65_536;
-    this.#maxInFlightBytes = options.maxInFlightBytes ?? 256 << 20;
+    this.#timeoutMs = options.timeoutMs ?? defaultTimeoutMs;
+    this.#limit = new InFlightLimit(options);
     const dialer = new Dialer(options);
     this.#pool = new ConnectionPool(dialer, (address, route) => this.#handleAnnouncement(address, route));
     this.#loader = new RouteLoader(this.routes, this.#pool, dialer, options.endpoints);
@@ -88,31 +81,25 @@ export class Dispatcher {
   }
 
   close(): void {
-    this.#isClosed = true;
+    this.#limit.isClosed = true;
     for (const [call, queue] of this.#calls) this.#interrupt(call, queue, closedReason);
     this.#sweepTimer.cancel();
     this.#pool.close(createFailure(closedReason));
   }
 
   #admit(call: Call): CallQueue {
-    if (this.#isClosed) throw call.createInterruptionError(closedReason);
-    if (call.signal?.aborted) throw call.createInterruptionError("the request was aborted");
-    if (this.#calls.size >= this.#maxInFlightCount || this.#inFlightBytes >= this.#maxInFlightBytes) {
-      const limits = `maxInFlightCount (${this.#maxInFlightCount}) or maxInFlightBytes (${this.#maxInFlightBytes})`;
-      throw new BufferFullError(`the client is at ${limits}`, 0);
-    }
+    this.#limit.admitCall(call);
     const isWrite = call.commitId !== undefined;
     const queue = (isWrite ? this.#writeQueues.get(call.target.sessionId) : undefined) ?? new CallQueue();
     if (isWrite) this.#writeQueues.set(call.target.sessionId, queue);
     queue.addCall(call);
     this.#calls.set(call, queue);
-    this.#inFlightBytes += call.size;
     return queue;
   }
 
   /** Sends whatever the invariants of `queue` allow, or makes it wait for its retry time or a leader. */
   #advanceQueue(queue: CallQueue): void {
-    if (this.#isClosed || queue.retryTimer) return;
+    if (this.#limit.isClosed || queue.retryTimer) return;
     for (let next = queue.getNextCall(); next; next = queue.getNextCall()) {
       if (queue.retryTime > 0 && queue.retryTime > performance.now()) {
         this.#delayQueue(queue);
@@ -187,34 +174,17 @@ export class Dispatcher {
   #handleFailure(call: Call, queue: CallQueue, failure: pb.Error, isSent: boolean): void {
     const { code } = failure;
     const isOutOfOrder = code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER;
-    if (code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && call.commitId !== undefined) call.isOutcomeUnknown = true;
     // A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
     if (isOutOfOrder && call.operation.commit && queue.lastFailure && isBackpressure(queue.lastFailure)) {
-      this.#handleBackpressure(call, queue, queue.lastFailure);
-    } else if (isBackpressure(failure)) {
-      this.#handleBackpressure(call, queue, failure);
+      failure = queue.lastFailure;
     } else if (isOutOfOrder || (code === pb.ErrorCode.ERROR_CODE_TOO_LARGE && call.removeSizeLimit())) {
       queue.recordRefusal();
       this.#advanceQueue(queue);
-    } else if (!isLeaderFailure(failure)) {
-      this.#finish(call, queue, undefined, call.createError(failure));
-    } else if (code === pb.ErrorCode.ERROR_CODE_NOT_LEADER || !isSent) {
-      this.#retryCall(call, queue, failure, 0);
-    } else {
-      // The first failure has no delay. The later ones are for a request that fails while others succeed.
-      call.failureCount++;
-      this.#retryCall(call, queue, failure, getBackoffMs(call.failureCount - 1));
+      return;
     }
-  }
-
-  #handleBackpressure(call: Call, queue: CallQueue, failure: pb.Error): void {
-    call.failureCount++;
-    queue.lastFailure = failure;
-    const delayMs = Math.max(getBackoffMs(call.failureCount), addJitter(failure.retryAfterMs));
-    const isFinal =
-      (this.options.failOnBufferFull === true && failure.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) ||
-      call.deadline - performance.now() < delayMs + minAttemptDurationMs;
-    if (isFinal && !call.isOutcomeUnknown) this.#finish(call, queue, undefined, call.createError(failure));
+    if (isBackpressure(failure)) queue.lastFailure = failure;
+    const delayMs = call.recordFailure(failure, isSent, this.options.failOnBufferFull);
+    if (delayMs === undefined) this.#finish(call, queue, undefined, call.createError(failure));
     else this.#retryCall(call, queue, failure, delayMs);
   }
 
@@ -235,7 +205,7 @@ export class Dispatcher {
       const { connection } = call.attempt;
       const { hash } = call.target;
       connection.watchHandshake(partition.firstHash, (failure) => {
-        if (!this.#isClosed && isLeaderFailure(failure))
+        if (!this.#limit.isClosed && isLeaderFailure(failure))
           this.#failover.reportFailure(hash, connection.address, failure);
       });
       this.#abandonAttempt(call, queue, call.attempt);
@@ -248,7 +218,7 @@ export class Dispatcher {
     call.response = response;
     this.#calls.delete(call);
     if (this.#calls.size === 0) this.#sweepTimer.unref();
-    this.#inFlightBytes -= call.size;
+    this.#limit.releaseCall(call);
     if (error) call.reject(error);
     queue.finishCall(call);
     if (queue.isEmpty) {
@@ -266,8 +236,8 @@ export class Dispatcher {
     const now = performance.now();
     this.#pool.checkLiveness(now);
     for (const [call, queue] of this.#calls) {
-      if (call.signal?.aborted) this.#interrupt(call, queue, "the request was aborted");
-      else if (now >= call.deadline) this.#interrupt(call, queue, "the request timed out");
+      if (call.signal?.aborted) this.#interrupt(call, queue, abortedReason);
+      else if (now >= call.deadline) this.#interrupt(call, queue, timeoutReason);
       else this.#checkProgress(call, now);
     }
     if (this.#calls.size > 0 || this.#pool.hasPendingIo) this.#sweepTimer.schedule(performance.now() + sweepIntervalMs);

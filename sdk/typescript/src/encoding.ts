@@ -47,6 +47,24 @@ export function encodeBatch(requests: readonly pb.Request[], buffer: Buffer = Bu
   return finishFrame(writer);
 }
 
+const httpWriters = {
+  commit: writeCommit,
+  delete: writeDelete,
+  deletePrefix: writeDeletePrefix,
+  read: writeRead,
+  stat: writeSessionId,
+  list: writeList,
+  flush: writeSessionId,
+};
+
+/** Encodes the body of an HTTP request, which has about `size` bytes. */
+export function encodeOperation(operation: pb.Operation, size: number): { name: pb.HttpOperationName; body: Buffer } {
+  const name = Object.keys(operation)[0] as pb.HttpOperationName;
+  const writer = new FieldWriter(Buffer.allocUnsafe(size), 0);
+  httpWriters[name](writer, operation[name] as never);
+  return { name, body: writer.buffer.subarray(0, writer.offset) };
+}
+
 function finishFrame({ buffer, offset }: FieldWriter): Buffer {
   buffer.writeUInt32LE(offset - frameHeaderSize);
   return buffer.subarray(0, offset);
@@ -57,7 +75,7 @@ function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, 
   writer.writeMessage(2, operation.commit, writeCommit);
   writer.writeMessage(3, operation.delete, writeDelete);
   writer.writeMessage(4, operation.read, writeRead);
-  writer.writeMessage(5, operation.stat, writeStat);
+  writer.writeMessage(5, operation.stat, writeSessionId);
   writer.writeMessage(6, operation.listPartition, writeListPartition);
   writer.writeMessage(7, operation.flushPartition, writeFlushPartition);
   for (const commitId of precedingCommitIds) writer.writeBytes(8, commitId);
@@ -115,8 +133,15 @@ function writeRead(writer: FieldWriter, request: pb.ReadRequest): void {
   if (request.withCommitTimes) writer.writeInteger(9, 1);
 }
 
-function writeStat(writer: FieldWriter, request: { sessionId: string }): void {
+function writeSessionId(writer: FieldWriter, request: { sessionId: string }): void {
   writer.writeBytes(1, request.sessionId);
+}
+
+function writeList(writer: FieldWriter, request: pb.ListRequest): void {
+  writer.writeBytes(1, request.prefix);
+  writer.writeBytes(2, request.cursor);
+  writer.writeInteger(3, request.limit);
+  if (request.isRecent) writer.writeInteger(4, listOrderRecent);
 }
 
 function writeListPartition(writer: FieldWriter, request: pb.ListPartitionRequest): void {

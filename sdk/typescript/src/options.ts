@@ -1,10 +1,10 @@
 // The options of each method. JavaScript callers, and objects built at run time, bypass the compiler's checks.
-import { isUint8Array } from "node:util/types";
 import { InvalidArgumentError } from "./errors.js";
 import type * as types from "./types.js";
 import {
   createTypeError,
   getTypeName,
+  isUint8Array,
   validateCommitId,
   validateCursor,
   validateInteger,
@@ -58,15 +58,42 @@ export function validateBoolean(name: string, value: unknown): void {
   if (typeof value !== "boolean") throw createTypeError(name, value, "a boolean");
 }
 
-export function validateEndpoints(name: string, value: unknown): void {
-  const expected = 'a nonempty array of "host:port"';
+export function validateFunction(name: string, value: unknown): void {
+  if (typeof value !== "function") throw createTypeError(name, value, "a function");
+}
+
+/** Reports whether the endpoints select HTTP instead of the framed protocol. */
+export function hasUrls(endpoints: readonly string[]): boolean {
+  return /^https?:\/\//.test(endpoints[0] ?? "");
+}
+
+function validateEndpoints(name: string, value: unknown): void {
+  const expected = 'a nonempty array of "host:port", or of URLs';
   if (!Array.isArray(value)) throw createTypeError(name, value, expected);
   if (value.length === 0) throw new InvalidArgumentError(`${name} is empty; expected ${expected}`);
   for (const [index, endpoint] of (value as unknown[]).entries()) {
     validateString(`${name}[${index}]`, endpoint);
-    if (!/^[^\s/,]+:\d+$/.test(endpoint)) {
-      throw new InvalidArgumentError(`${name}[${index}] is ${JSON.stringify(endpoint)}; expected "host:port"`);
+    const isUrl = hasUrls(value as string[]);
+    if (isUrl ? /^https?:\/\/[^\s?#@]+$/.test(endpoint) && URL.canParse(endpoint) : /^[^\s/,]+:\d+$/.test(endpoint)) {
+      continue;
     }
+    // The part before an at sign is a password.
+    const quoted = JSON.stringify(endpoint.replace(/[^/]*@/, "...@"));
+    const expectedForm = isUrl ? "an http or https URL without credentials or a query" : '"host:port"';
+    throw new InvalidArgumentError(`${name}[${index}] is ${quoted}; expected ${expectedForm}`);
+  }
+}
+
+export function validateClientOptions(options: types.ClientOptions): void {
+  validateOptions(options, clientSchema);
+  validateEndpoints("endpoints", options.endpoints);
+  if (hasUrls(options.endpoints) && options.tls) {
+    throw new InvalidArgumentError(
+      "tls is set, and endpoints has URLs; use https, and the option fetch for a private CA",
+    );
+  }
+  if (!hasUrls(options.endpoints) && options.fetch) {
+    throw new InvalidArgumentError('fetch is set, and endpoints has "host:port"; expected URLs');
   }
 }
 
@@ -85,6 +112,7 @@ export const clientSchema: Schema<types.ClientOptions> = {
   endpoints: validateEndpoints,
   token: validateString,
   tls: (name, value) => validateOptions(value, tlsSchema, name),
+  fetch: validateFunction,
   timeoutMs: validatePositive,
   connectTimeoutMs: validatePositive,
   maxInFlightCount: validatePositive,

@@ -49,6 +49,13 @@ export interface ListPartitionRequest {
   isRecent?: boolean;
 }
 
+export interface ListRequest {
+  prefix: string;
+  cursor: string;
+  limit: number;
+  isRecent: boolean;
+}
+
 export interface DeletePrefixRequest {
   prefix: string;
   cursor: string;
@@ -68,6 +75,9 @@ export interface Operation {
   stat?: { sessionId: string };
   listPartition?: ListPartitionRequest;
   flushPartition?: { firstHash: bigint };
+  /** Over HTTP, these replace the two operations on a partition. */
+  list?: ListRequest;
+  flush?: { sessionId: string };
 }
 
 export interface Request {
@@ -104,7 +114,11 @@ export interface Results {
   stat: types.SessionStatus;
   listPartition: ListPartitionResponse;
   flushPartition: { lastHash: bigint };
+  list: types.SessionList;
+  flush: object;
 }
+
+export type HttpOperationName = Exclude<keyof Operation, "listPartition" | "flushPartition">;
 
 export interface Response extends Partial<Results> {
   id: number;

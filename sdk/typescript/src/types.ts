@@ -1,11 +1,16 @@
 /** The options of `QcommitClient.connect`. */
 export interface ClientOptions {
-  /** `host:port` of some nodes. The others are discovered. */
+  /**
+   * `host:port` of some nodes; the others are discovered. Or the URLs of nodes' HTTP ports or of a proxy for them, which
+   * browsers and edge runtimes require.
+   */
   endpoints: readonly string[];
   /** The bearer token. */
   token?: string;
   /** Enables TLS. `ca` is the PEM certificate of the cluster's authority, and defaults to Node's trust store. */
   tls?: { ca?: string | Uint8Array };
+  /** Replaces the global `fetch`, if `endpoints` has URLs. */
+  fetch?: (url: string, init: RequestInit) => Promise<Response>;
   /** Bounds a request with its retries. Default 30,000. */
   timeoutMs?: number;
   /** Bounds `connect`. Default 5,000. */

@@ -1,6 +1,5 @@
 // A node validates every request. These checks cover only wrong types, and the values that the wire
 // format would alter, or that would exceed the frame limit and so fail the shared stream.
-import { isUint8Array } from "node:util/types";
 import { InvalidArgumentError, TooLargeError } from "./errors.js";
 import type { Message } from "./types.js";
 
@@ -19,6 +18,11 @@ export function getTypeName(value: unknown): string {
   if (typeof value !== "object") return typeof value;
   const tag = Object.prototype.toString.call(value);
   return tag === "[object Object]" ? "object" : tag.slice("[object ".length, -1);
+}
+
+/** Unlike `instanceof`, it accepts an array of another realm. */
+export function isUint8Array(value: unknown): value is Uint8Array {
+  return value instanceof Uint8Array || (ArrayBuffer.isView(value) && getTypeName(value) === "Uint8Array");
 }
 
 export function createTypeError(name: string, value: unknown, expected: string): InvalidArgumentError {
@@ -80,6 +84,12 @@ export function validateMetadata(name: string, value: unknown): void {
   if (typeof value === "string") validateText(name, value);
   else if (!isUint8Array(value)) throw createTypeError(name, value, "JSON text as a string or a Uint8Array");
   validateSize(name, Buffer.byteLength(value), maxMetadataSize, "bytes");
+}
+
+export function parseToken(text = ""): string {
+  const token = text.trim();
+  if (!/^[ -~]*$/.test(token)) throw new InvalidArgumentError("token contains a character other than printable ASCII");
+  return token;
 }
 
 export function validateSessionId(sessionId: unknown): void {

@@ -93,7 +93,7 @@ test.each<[string, (client: qcommit.QcommitClient) => Promise<unknown>, qcommit.
   ["messages[0] has type object", (client) => client.commit("bad", [{} as string]), "invalid_argument"],
   ["truncate_from", (client) => client.commit("bad", [], { truncateFrom: 5 }), "invalid_argument"],
   ["16777217 bytes", (client) => client.commit("bad", [Buffer.alloc((16 << 20) + 1)]), "too_large"],
-  ["endpoints", () => qcommit.QcommitClient.connect({ endpoints: ["http://127.0.0.1:1"] }), "invalid_argument"],
+  ["endpoints", () => qcommit.QcommitClient.connect({ endpoints: ["grpc://127.0.0.1:1"] }), "invalid_argument"],
 ])("reports %s", async (message, sendRequest, code) => {
   await expect(sendRequest(cluster.client)).rejects.toMatchObject({
     code,

@@ -12,6 +12,8 @@ import { type ClientOptions, type Page, QcommitClient } from "../src/index.js";
 import { createFailure } from "../src/wire.js";
 
 export const binaryPath = process.env.QCOMMIT_BINARY ?? join(import.meta.dirname, "../../../bin/qcommit");
+/** vitest.config.ts runs the tests of some files once more with this transport. */
+export const isOverFetch = process.env.QCOMMIT_TEST_TRANSPORT === "fetch";
 export const runFile = promisify(execFile);
 
 export const decodeMessages = ({ messages }: Page) => messages.map(String);
@@ -40,6 +42,10 @@ export class TestCluster {
     return this.nodes.map((node) => node.grpc_address);
   }
 
+  get urls(): string[] {
+    return this.nodes.map((node) => `http://${node.http_address}`);
+  }
+
   async start(nodeFlags: string[] = [], devFlags: string[] = []): Promise<void> {
     this.directory ||= await mkdtemp(join(tmpdir(), "qcommit-typescript-"));
     const flags = ["dev", "--nodes", "3", "--dir", this.directory, ...devFlags, "--", ...nodeFlags];
@@ -59,7 +65,8 @@ export class TestCluster {
   }
 
   async connect(options: Partial<ClientOptions> = {}): Promise<QcommitClient> {
-    const client = await QcommitClient.connect({ endpoints: this.endpoints, ...this.clientOptions, ...options });
+    const endpoints = isOverFetch ? this.urls : this.endpoints;
+    const client = await QcommitClient.connect({ endpoints, ...this.clientOptions, ...options });
     this.#clients.push(client);
     return client;
   }

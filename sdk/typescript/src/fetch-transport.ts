@@ -1,0 +1,166 @@
+// Follows "Over fetch" in docs/sdk-rules.md. Each call is one async function with timers of its own, so the requests
+// of an edge runtime can share a client although each can use only its own timers and sockets.
+import { Call, closedReason, defaultTimeoutMs, minAttemptDurationMs, roundDuration } from "./call.js";
+import { decodeResult } from "./decoding.js";
+import { encodeOperation } from "./encoding.js";
+import { UnavailableError } from "./errors.js";
+import { HttpEndpoint } from "./http-endpoint.js";
+import { InFlightLimit } from "./in-flight-limit.js";
+import { Interruption } from "./interruption.js";
+import type { Transport } from "./transport.js";
+import type { ClientOptions, ListOptions, RequestOptions, SessionList, WriteOptions } from "./types.js";
+import { convertFailure, createFailure, getResult, isAccessFailure, isLeaderFailure, pb } from "./wire.js";
+import { computeXxh64 } from "./xxh64.js";
+
+/** How long an endpoint has to answer `connect` before the next is also asked, and the delay after its failure. */
+const hedgeDelayMs = 100;
+// A first attempt gets a quarter of its call's timeout, within these bounds.
+const minAttemptTimeoutMs = 400;
+const maxAttemptTimeoutMs = 2000;
+/** `fetch` reports no progress of an upload, so an attempt gets the time of one at this rate. */
+const minUploadBytesPerMs = 128;
+
+/** The last write to a session. `completion` resolves when it and all earlier writes have ended. */
+interface LastWrite {
+  completion: Promise<unknown>;
+  deadline: number;
+}
+
+/** Sends each request to any node over HTTP, and that node forwards it to the leader. */
+export class FetchTransport implements Transport {
+  readonly hashId = computeXxh64;
+  readonly #endpoints: HttpEndpoint[];
+  #endpointIndex: number;
+  readonly #limit: InFlightLimit;
+  readonly #calls = new Map<Call, Interruption>();
+  readonly #lastWrites = new Map<string, LastWrite>();
+
+  constructor(private readonly options: ClientOptions) {
+    this.#endpoints = options.endpoints.map((url) => new HttpEndpoint(url, options));
+    this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
+    this.#limit = new InFlightLimit(options);
+  }
+
+  /** Returns once any endpoint has answered, and selects that one. */
+  async connect(): Promise<this> {
+    const { connectTimeoutMs = 5000 } = this.options;
+    const deadline = performance.now() + connectTimeoutMs;
+    const interruptions = this.#endpoints.map(() => new Interruption(deadline));
+    const failures = new Map<HttpEndpoint, pb.Error>();
+    const pings = interruptions.map(async (interruption, rank) => {
+      const index = (this.#endpointIndex + rank) % this.#endpoints.length;
+      const endpoint = this.#endpoints[index] as HttpEndpoint;
+      if (rank > 0) await interruption.wait(rank * Math.min(hedgeDelayMs, connectTimeoutMs / 2 / interruptions.length));
+      for (; interruption.reason === undefined; await interruption.wait(hedgeDelayMs)) {
+        const result = await endpoint.exchange({ path: "ping", silenceTimeoutMs: connectTimeoutMs / 2 }, interruption);
+        if (!("code" in result) || isAccessFailure(result)) return { index, result };
+        // An earlier failure names the cause, which the last one before the deadline may not.
+        if (!failures.has(endpoint)) failures.set(endpoint, result);
+      }
+      throw new Error("the endpoint has not answered");
+    });
+    const answer = await Promise.any(pings).catch(() => undefined);
+    for (const interruption of interruptions) interruption.interrupt("an endpoint has answered");
+    if (!answer) {
+      const reasons = [...failures.values()].map(({ message }) => message).join("; ");
+      throw new UnavailableError(`no endpoint is usable within connectTimeoutMs (${connectTimeoutMs}): ${reasons}`);
+    }
+    if ("code" in answer.result) throw convertFailure(answer.result);
+    this.#endpointIndex = answer.index;
+    return this;
+  }
+
+  execute(operation: pb.Operation, key: string, options: WriteOptions): Promise<pb.Response> {
+    const { timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs, signal } = options;
+    return new Promise((resolve, reject) => {
+      const call = new Call(operation, { sessionId: key, hash: 0n }, timeoutMs, signal, resolve, reject);
+      if (this.#limit.isFull) this.#releaseAbandonedCalls();
+      this.#limit.admitCall(call);
+      const interruption = new Interruption(call.deadline, signal);
+      this.#calls.set(call, interruption);
+      const previous = call.commitId === undefined ? undefined : this.#lastWrites.get(key);
+      const completion = this.#runCall(call, interruption, previous).then(resolve, reject);
+      if (call.commitId !== undefined) this.#recordWrite(key, { completion, deadline: call.deadline }, previous);
+    });
+  }
+
+  async list({ prefix = "", cursor = "", limit = 0, order, ...options }: ListOptions): Promise<SessionList> {
+    const list = { prefix, cursor, limit, isRecent: order === "recent" };
+    return getResult(await this.execute({ list }, prefix, options), "list");
+  }
+
+  async flush(sessionId = "", options: RequestOptions): Promise<void> {
+    await this.execute({ flush: { sessionId } }, sessionId, options);
+  }
+
+  close(): void {
+    this.#limit.isClosed = true;
+    for (const interruption of this.#calls.values()) interruption.interrupt(closedReason);
+  }
+
+  /** HTTP requests can overtake each other, so a write is sent only after the earlier ones to its session have ended. */
+  #recordWrite(sessionId: string, write: LastWrite, previous: LastWrite | undefined): void {
+    if (previous && previous.deadline > performance.now()) {
+      write.completion = Promise.all([write.completion, previous.completion]);
+      write.deadline = Math.max(write.deadline, previous.deadline);
+    }
+    this.#lastWrites.set(sessionId, write);
+    void write.completion.then(() => this.#lastWrites.get(sessionId) === write && this.#lastWrites.delete(sessionId));
+  }
+
+  /** An edge runtime never continues the calls of a request that it has canceled. */
+  #releaseAbandonedCalls(): void {
+    const now = performance.now();
+    for (const call of this.#calls.keys()) if (call.deadline < now) this.#releaseCall(call);
+  }
+
+  #releaseCall(call: Call): void {
+    if (this.#calls.delete(call)) this.#limit.releaseCall(call);
+  }
+
+  async #runCall(call: Call, interruption: Interruption, previous: LastWrite | undefined): Promise<pb.Response> {
+    try {
+      if (previous) await interruption.wait(previous.deadline - performance.now(), previous.completion);
+      let timeoutMs = Math.min(Math.max(call.timeoutMs / 4, minAttemptTimeoutMs), maxAttemptTimeoutMs);
+      while (interruption.reason === undefined) {
+        const startTime = performance.now();
+        const result = await this.#runAttempt(call, interruption, timeoutMs);
+        if (!("code" in result)) return result;
+        const delayMs = call.recordFailure(result, true, this.options.failOnBufferFull);
+        if (delayMs === undefined) throw call.createError(result);
+        call.lastFailure = result;
+        // The request may be slow on every node, as a flush is.
+        if (performance.now() - startTime > timeoutMs / 2) timeoutMs *= 2;
+        const hasTime = call.deadline - performance.now() > delayMs + minAttemptDurationMs;
+        await interruption.wait(hasTime ? delayMs : Infinity);
+      }
+      throw call.createInterruptionError(interruption.reason);
+    } finally {
+      interruption.dispose();
+      this.#releaseCall(call);
+    }
+  }
+
+  async #runAttempt(call: Call, interruption: Interruption, timeoutMs: number): Promise<pb.Response | pb.Error> {
+    const index = this.#endpointIndex;
+    const now = performance.now();
+    const waitMs = call.updateWait(now);
+    const { name, body } = encodeOperation(call.operation, call.size);
+    const request = {
+      path: name === "deletePrefix" ? "delete_prefix" : name,
+      body,
+      // The node gives up before the client does, because only its refusal proves that a write had no effect.
+      nodeTimeoutMs: roundDuration(waitMs + Math.min(timeoutMs, 0.8 * (call.deadline - now - waitMs))),
+      silenceTimeoutMs: waitMs + 1.25 * timeoutMs + body.length / minUploadBytesPerMs,
+    };
+    const result = await (this.#endpoints[index] as HttpEndpoint).exchange(request, interruption);
+    if (!("code" in result)) return decodeResult(name, result);
+    if (isLeaderFailure(result) && this.#endpointIndex === index && interruption.reason === undefined) {
+      this.#endpointIndex = (index + 1) % this.#endpoints.length;
+    }
+    if (result.code === pb.ErrorCode.ERROR_CODE_NOT_LEADER) return createFailure(result.message);
+    // HTTP does not carry the age of a call, so a late replay can be that of this call's own earlier attempt.
+    if (result.code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED) result.isExpired = false;
+    return result;
+  }
+}

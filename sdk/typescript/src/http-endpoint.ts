@@ -1,0 +1,89 @@
+import { decodeFailure } from "./decoding.js";
+import type { Interruption } from "./interruption.js";
+import type { ClientOptions } from "./types.js";
+import { parseToken } from "./validation.js";
+import { createFailure, pb } from "./wire.js";
+
+const protobufType = "application/protobuf";
+
+/** A proxy gives these statuses without having forwarded the request. */
+const proxyRefusalCodes: Record<number, pb.ErrorCode | undefined> = {
+  401: pb.ErrorCode.ERROR_CODE_UNAUTHENTICATED,
+  403: pb.ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+  413: pb.ErrorCode.ERROR_CODE_TOO_LARGE,
+};
+
+export interface HttpRequest {
+  /** The part of the URL after `/v1/`. */
+  path: string;
+  /** Selects POST. */
+  body?: Uint8Array;
+  /** The time in which the node must answer. */
+  nodeTimeoutMs?: number;
+  /** The longest wait for the first byte of the response, and for each later one. */
+  silenceTimeoutMs: number;
+}
+
+/** The base URL of a node's HTTP port, or of a proxy for it. */
+export class HttpEndpoint {
+  readonly url: string;
+  readonly #authorization: Record<string, string>;
+  readonly #fetch: ClientOptions["fetch"];
+
+  constructor(url: string, options: ClientOptions) {
+    this.url = url.replace(/\/+$/, "");
+    const token = parseToken(options.token);
+    this.#authorization = token === "" ? {} : { Authorization: `Bearer ${token}` };
+    this.#fetch = options.fetch;
+  }
+
+  /** Returns the node's response, or a failure. That is OUTCOME_UNKNOWN if the request may have reached a node. */
+  async exchange(request: HttpRequest, interruption: Interruption): Promise<Buffer | pb.Error> {
+    const controller = new AbortController();
+    const restartTimeout = () => interruption.startStep(request.silenceTimeoutMs, () => controller.abort());
+    try {
+      restartTimeout();
+      const response = await this.#sendRequest(request, controller.signal);
+      const chunks: Uint8Array[] = [];
+      for (const reader = response.body?.getReader(); reader;) {
+        restartTimeout();
+        const { value } = (await reader.read()) as { value?: Uint8Array };
+        if (!value) break;
+        chunks.push(value);
+      }
+      const body = Buffer.concat(chunks);
+      if (response.headers.get("Content-Type") !== protobufType) return this.#convertForeignResponse(response, body);
+      return response.ok ? body : decodeFailure(body);
+    } catch (error) {
+      return this.#convertNetworkError(error, controller.signal);
+    } finally {
+      interruption.finishStep();
+    }
+  }
+
+  #sendRequest({ path, body, nodeTimeoutMs }: HttpRequest, signal: AbortSignal): Promise<Response> {
+    const headers: Record<string, string> = { ...this.#authorization, "Content-Type": protobufType };
+    if (nodeTimeoutMs !== undefined) headers["Qcommit-Timeout-Ms"] = String(nodeTimeoutMs);
+    // A browser's fetch fails if it is called as a method of another object.
+    const sendRequest = this.#fetch ?? fetch;
+    // A redirect could turn a POST into a GET.
+    const init = { method: body ? "POST" : "GET", headers, body, signal, redirect: "manual" as const };
+    return sendRequest(`${this.url}/v1/${path}`, init);
+  }
+
+  #convertForeignResponse({ status }: Response, body: Buffer): pb.Error {
+    const text = JSON.stringify(body.toString("utf8", 0, 200));
+    const message = `${this.url}: the response has status ${status}, and is not that of a node of release 0.5 or later`;
+    return createFailure(`${message}: ${text}`, proxyRefusalCodes[status] ?? pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
+  }
+
+  #convertNetworkError(error: unknown, signal: AbortSignal): pb.Error {
+    if (signal.aborted) return createFailure(`no response from ${this.url}`, pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
+    // Only Node.js reports the step that has failed. A browser does not even distinguish a refused origin.
+    const { cause } = error as { cause?: NodeJS.ErrnoException };
+    const isUnsent = cause?.code === "ECONNREFUSED" || cause?.syscall === "getaddrinfo";
+    const code = isUnsent ? pb.ErrorCode.ERROR_CODE_UNAVAILABLE : pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN;
+    const advice = "location" in globalThis ? " (if the node is reachable, check its --allowed-origins)" : "";
+    return createFailure(`${this.url}: ${cause?.message || cause?.code || String(error)}${advice}`, code);
+  }
+}
