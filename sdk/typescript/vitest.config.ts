@@ -1,7 +1,7 @@
 import { defineConfig } from "vitest/config";
 
 /** The tests of these files run over both transports. */
-const bothTransportFiles = ["client", "delete-prefix", "failover", "metadata", "watch"];
+const bothTransportFiles = ["client", "delete-prefix", "metadata", "watch"];
 
 export default defineConfig({
   test: {

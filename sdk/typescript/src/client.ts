@@ -23,7 +23,7 @@ import {
 import { iteratePages, watchPages } from "./page-reader.js";
 import type { Transport } from "./transport.js";
 import type * as types from "./types.js";
-import { convertMessages, validateKey, validateSessionId } from "./validation.js";
+import { convertMessages, parseListCursor, validateKey, validateSessionId } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
 
 const maxHistoryReadCount = 5;
@@ -172,6 +172,7 @@ export class QcommitClient {
   async list(options: types.ListOptions = {}): Promise<types.SessionList> {
     options = copyOptions(options, listSchema);
     validateOptions(options, listSchema);
+    parseListCursor(options.cursor ?? "", options.order === "recent");
     return this.#transport.list(options);
   }
 

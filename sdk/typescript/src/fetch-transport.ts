@@ -1,5 +1,6 @@
 // Follows "Over fetch" in docs/sdk-rules.md. Each call is one async function with timers of its own, so the requests
 // of an edge runtime can share a client although each can use only its own timers and sockets.
+import { AttemptSlots } from "./attempt-slots.js";
 import { Call, closedReason, defaultTimeoutMs, minAttemptDurationMs, roundDuration } from "./call.js";
 import { decodeResult } from "./decoding.js";
 import { encodeOperation } from "./encoding.js";
@@ -32,6 +33,7 @@ export class FetchTransport implements Transport {
   readonly #endpoints: HttpEndpoint[];
   #endpointIndex: number;
   readonly #limit: InFlightLimit;
+  readonly #slots = new AttemptSlots();
   readonly #calls = new Map<Call, Interruption>();
   readonly #lastWrites = new Map<string, LastWrite>();
 
@@ -51,11 +53,12 @@ export class FetchTransport implements Transport {
       const index = (this.#endpointIndex + rank) % this.#endpoints.length;
       const endpoint = this.#endpoints[index] as HttpEndpoint;
       if (rank > 0) await interruption.wait(rank * Math.min(hedgeDelayMs, connectTimeoutMs / 2 / interruptions.length));
-      for (; interruption.reason === undefined; await interruption.wait(hedgeDelayMs)) {
+      while (interruption.reason === undefined) {
         const result = await endpoint.exchange({ path: "ping", silenceTimeoutMs: connectTimeoutMs / 2 }, interruption);
         if (!("code" in result) || isAccessFailure(result)) return { index, result };
         // An earlier failure names the cause, which the last one before the deadline may not.
         if (!failures.has(endpoint)) failures.set(endpoint, result);
+        await interruption.wait(hedgeDelayMs);
       }
       throw new Error("the endpoint has not answered");
     });
@@ -122,9 +125,12 @@ export class FetchTransport implements Transport {
     try {
       if (previous) await interruption.wait(previous.deadline - performance.now(), previous.completion);
       let timeoutMs = Math.min(Math.max(call.timeoutMs / 4, minAttemptTimeoutMs), maxAttemptTimeoutMs);
-      while (interruption.reason === undefined) {
+      for (;;) {
+        if (!call.operation.read?.waitMs) await this.#slots.acquireSlot(interruption);
+        if (interruption.reason !== undefined) throw call.createInterruptionError(interruption.reason);
         const startTime = performance.now();
         const result = await this.#runAttempt(call, interruption, timeoutMs);
+        this.#slots.releaseSlot(interruption);
         if (!("code" in result)) return result;
         const delayMs = call.recordFailure(result, true, this.options.failOnBufferFull);
         if (delayMs === undefined) throw call.createError(result);
@@ -134,8 +140,8 @@ export class FetchTransport implements Transport {
         const hasTime = call.deadline - performance.now() > delayMs + minAttemptDurationMs;
         await interruption.wait(hasTime ? delayMs : Infinity);
       }
-      throw call.createInterruptionError(interruption.reason);
     } finally {
+      this.#slots.releaseSlot(interruption);
       interruption.dispose();
       this.#releaseCall(call);
     }

@@ -43,7 +43,10 @@ export class Interruption {
     this.#endStep = endStep;
     const remainingMs = this.deadline - performance.now();
     const delayMs = Math.min(timeoutMs, remainingMs);
-    const handleTimeout = timeoutMs < remainingMs ? endStep : () => this.interrupt(timeoutReason);
+    const handleTimeout = () => {
+      // After a blocked event loop, a response that has arrived is read before it counts as late.
+      this.#timer = setTimeout(timeoutMs < remainingMs ? endStep : () => this.interrupt(timeoutReason));
+    };
     if (this.reason !== undefined) endStep();
     else if (delayMs <= maxTimerDelayMs) this.#timer = setTimeout(handleTimeout, Math.max(Math.ceil(delayMs), 0));
   }
