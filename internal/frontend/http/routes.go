@@ -147,7 +147,8 @@ func (s *Server) newProbeHandler(check func() error) httpHandler {
 // servePing lets a client check its URL, its origin and its token. A client of only tickets has no token.
 func (s *Server) servePing(writer http.ResponseWriter, request *http.Request, _ *security.Principal) error {
 	if authorization := request.Header.Get("Authorization"); authorization != "" {
-		if _, err := s.pipeline.Options.Security.Authenticate(security.ParseCredential(authorization, nil)); err != nil {
+		credential := security.ParseCredential(authorization, nil)
+		if _, err := s.pipeline.Options.Security.Authenticate(credential); err != nil {
 			return err
 		}
 	}
