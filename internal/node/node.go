@@ -162,7 +162,8 @@ func (n *Node) open() (err error) {
 		ReadPeerCaches: func(ctx context.Context, id string, version, low, high uint64) ([]format.Commit, error) {
 			return n.agent.PeerReader().FetchCachedCommits(ctx, id, version, low, high)
 		},
-		Layout: c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache, Scheduler: n.scheduler,
+		MayPackExtents: func() bool { return n.formats.IsActive(clusterformat.PackedExtents) },
+		Layout:         c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7,
 		Logger: c.Logger, Registerer: c.Registerer,
 	})

@@ -19,7 +19,7 @@ const maxKeyDistance = 80
 func FindKey(directory, sessionID string, marker []byte) []byte {
 	objects := readFiles(directory, "QCDATA_\x02")
 	candidates := map[string]bool{}
-	for _, index := range readFiles(directory, "QCINDEX\x02") {
+	for _, index := range readFiles(directory, "QCINDEX") {
 		_, entry, _ := bytes.Cut(index, []byte(sessionID))
 		for offset := range min(maxKeyDistance, len(entry)-aes.BlockSize) {
 			candidates[string(entry[offset:][:aes.BlockSize])] = true

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
+	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
 // Every segment key starts with keyPrefix, so that the checks can find it without knowing a format.
@@ -35,6 +37,15 @@ func selectLayout(seed uint64) tree.Layout {
 	return []tree.Layout{{}, small, withFullRuns}[seed%3]
 }
 
+// appendFrameContents returns data followed by the messages that its packed extents have compressed.
+func appendFrameContents(data []byte) []byte {
+	expanded := slices.Clip(data)
+	for _, content := range treetest.FindFrames(data) {
+		expanded = append(append(expanded, 0), content...)
+	}
+	return expanded
+}
+
 // generateKey implements tree.KeyFunc.
 func (sim *simulatedCluster) generateKey(plaintext []byte, offset int64) (key format.SegmentKey) {
 	copy(key[:], keyPrefix)
@@ -42,9 +53,9 @@ func (sim *simulatedCluster) generateKey(plaintext []byte, offset int64) (key fo
 	ciphertext := make([]byte, len(plaintext))
 	key.ApplyKeyStream(ciphertext, plaintext, offset)
 	var markers []encryptedMarker
-	for value := range findMarkers(plaintext) {
-		encoded := appendMarker(nil, value)
-		markers = append(markers, encryptedMarker{value, ciphertext[bytes.Index(plaintext, encoded):][:len(encoded)]})
+	for value := range findMarkers(appendFrameContents(plaintext)) {
+		start, end := treetest.LocateBytes(plaintext, appendMarker(nil, value))
+		markers = append(markers, encryptedMarker{value, ciphertext[start:end]})
 	}
 	sim.segments[key] = markers
 	sim.countEvent("encrypted segment")

@@ -137,7 +137,7 @@ func recordEarliest[Key comparable](times map[Key]time.Duration, key Key, remove
 
 // checkContent returns an error if data has something that was removed by cutoff.
 func (r removals) checkContent(location string, data []byte, cutoff time.Duration) error {
-	for value := range findMarkers(data) {
+	for value := range findMarkers(appendFrameContents(data)) {
 		if removedAt, ok := r.messages[value]; ok && removedAt <= cutoff {
 			return fmt.Errorf("%s holds the message or metadata %d, which was removed by %v",
 				location, value, removedAt)

@@ -20,6 +20,8 @@ const (
 	SessionExtensions Version = 5
 	// Exclusions lets two voters exclude the third. Release 0.4.0 would ignore the record of that in its WAL.
 	Exclusions Version = 5
+	// PackedExtents lets flushes and merges compress small commits together.
+	PackedExtents Version = 5
 	// Newest is the version of this binary.
 	Newest = SessionExtensions
 )

@@ -781,6 +781,8 @@ type Run struct {
 	HasMetadata bool `protobuf:"varint,16,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
 	// The index file has version 4: its entries can have extensions.
 	HasExtensions bool `protobuf:"varint,19,opt,name=has_extensions,json=hasExtensions,proto3" json:"has_extensions,omitempty"`
+	// The index file has version 4: its entries can refer to packed extents.
+	HasPackedExtents bool `protobuf:"varint,23,opt,name=has_packed_extents,json=hasPackedExtents,proto3" json:"has_packed_extents,omitempty"`
 	// The run has an entry for each session that a version in (complete_after_version, last_version] has changed or
 	// deleted. It has no version above last_version, and newer runs have only such. A last_version of 0 means unknown.
 	CompleteAfterVersion uint64 `protobuf:"varint,17,opt,name=complete_after_version,json=completeAfterVersion,proto3" json:"complete_after_version,omitempty"`
@@ -955,6 +957,13 @@ func (x *Run) GetHasMetadata() bool {
 func (x *Run) GetHasExtensions() bool {
 	if x != nil {
 		return x.HasExtensions
+	}
+	return false
+}
+
+func (x *Run) GetHasPackedExtents() bool {
+	if x != nil {
+		return x.HasPackedExtents
 	}
 	return false
 }
@@ -1857,7 +1866,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\xb5\b\n" +
+	"entryCount\"\xe3\b\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1882,7 +1891,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x11reclaimable_bytes\x18\x0e \x01(\x03R\x10reclaimableBytes\x12,\n" +
 	"\x12oldest_update_time\x18\x0f \x01(\x03R\x10oldestUpdateTime\x12!\n" +
 	"\fhas_metadata\x18\x10 \x01(\bR\vhasMetadata\x12%\n" +
-	"\x0ehas_extensions\x18\x13 \x01(\bR\rhasExtensions\x124\n" +
+	"\x0ehas_extensions\x18\x13 \x01(\bR\rhasExtensions\x12,\n" +
+	"\x12has_packed_extents\x18\x17 \x01(\bR\x10hasPackedExtents\x124\n" +
 	"\x16complete_after_version\x18\x11 \x01(\x04R\x14completeAfterVersion\x12!\n" +
 	"\flast_version\x18\x12 \x01(\x04R\vlastVersion\"\x8d\x03\n" +
 	"\fDedupSection\x12/\n" +

@@ -260,6 +260,7 @@ func (m *Run) CloneVT() *Run {
 	r.OldestUpdateTime = m.OldestUpdateTime
 	r.HasMetadata = m.HasMetadata
 	r.HasExtensions = m.HasExtensions
+	r.HasPackedExtents = m.HasPackedExtents
 	r.CompleteAfterVersion = m.CompleteAfterVersion
 	r.LastVersion = m.LastVersion
 	if rhs := m.DataRanges; rhs != nil {
@@ -1162,6 +1163,18 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPackedExtents {
+		i--
+		if m.HasPackedExtents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasDigestFilter {
 		i--
@@ -2462,6 +2475,9 @@ func (m *Run) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasDigestFilter {
+		n += 3
+	}
+	if m.HasPackedExtents {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4710,6 +4726,26 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDigestFilter = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPackedExtents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPackedExtents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8698,6 +8734,26 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDigestFilter = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPackedExtents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPackedExtents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

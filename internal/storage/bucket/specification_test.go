@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
+	"math/big"
 	"math/bits"
 	"os"
 	"regexp"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
@@ -91,15 +93,20 @@ func (r documentedReader) findSession(index []byte, table *formatpb.IndexTable, 
 	}
 }
 
-// readPayload returns the first commit of a session.
-func (r documentedReader) readPayload(run *formatpb.Run, sessionID string) *bytes.Buffer {
+// readExtent returns the first extent of a session.
+func (r documentedReader) readExtent(run *formatpb.Run, sessionID string) *bytes.Buffer {
 	index := r.readIndexFile(run.File)
 	extent := r.readUvarints(r.findSession(index, run.Sessions, sessionID), 12)[6:]
 	row := make([]uint64, 6)
 	_, err := binary.Decode(index[run.ObjectTableOffset:][extent[0]/2*48:], binary.LittleEndian, row)
 	r.Check(err)
 	stored := r.readObject(row, "data")[extent[1]:][:extent[2]]
-	commits := bytes.NewBuffer(r.removeChecksum(stored, xxhash.Sum64String(sessionID)))
+	return bytes.NewBuffer(r.removeChecksum(stored, xxhash.Sum64String(sessionID)))
+}
+
+// readPayload returns the first commit of a session.
+func (r documentedReader) readPayload(run *formatpb.Run, sessionID string) *bytes.Buffer {
+	commits := r.readExtent(run, sessionID)
 	return bytes.NewBuffer(commits.Next(int(r.readUvarints(commits, 5)[4])))
 }
 
@@ -151,6 +158,91 @@ func TestMessagesOfEveryCodecDecodeAsDocumented(t *testing.T) {
 		}
 		if len(codecs) != 4 {
 			t.Errorf("the messages have the codecs %v, expected 1 to 4", codecs)
+		}
+	})
+}
+
+// newColumnReader returns a function that reads the next column of the bit stream data.
+func newColumnReader(data []byte) func(count uint64) []uint64 {
+	data = slices.Clone(data)
+	slices.Reverse(data)
+	stream, position := new(big.Int).SetBytes(data), 0
+	readBits := func(count uint64) (value uint64) {
+		for index := range count {
+			value, position = value|uint64(stream.Bit(position))<<index, position+1
+		}
+		return value
+	}
+	return func(count uint64) (values []uint64) {
+		width := readBits(6)
+		for range count {
+			var n uint64
+			for readBits(1) == 0 {
+				n++
+			}
+			if n == 0 {
+				values = append(values, readBits(width))
+			} else {
+				values = append(values, 1<<(width+n-1)+readBits(width+n-1))
+			}
+		}
+		return values
+	}
+}
+
+func TestPackedExtentDecodesAsDocumented(t *testing.T) {
+	const commitCount, largeIndex = 50, 20
+	getTime := func(version uint64) int64 { return int64(1e15 + 1000*version + version*version%777) }
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		for index := range commitCount {
+			if index == largeIndex {
+				c.Append("stream", c.NewMessages(1, 900)...)
+			} else {
+				c.Append("stream", c.NewDeltas(1+index%3)...)
+			}
+			for range index % 7 {
+				c.Append("other")
+			}
+		}
+		c.AdjustInput = func(input *tree.FlushInput) {
+			for change := range input.Sessions {
+				for index, commit := range change.Commits {
+					change.Commits[index].CommitTime = getTime(commit.Version)
+				}
+			}
+		}
+		c.Flush()
+		r := documentedReader{c}
+		extent := r.readExtent(c.Partitions[0].GetManifest().Runs[0], "stream")
+		header := r.readUvarints(extent, 6)
+		if header[0] != 0 || header[1] != commitCount || header[2] != 0 {
+			t.Fatalf("the header is %v, expected a packed extent of %d commits from index 0", header, commitCount)
+		}
+		readColumn := newColumnReader(extent.Next(int(r.readUvarints(extent, 1)[0])))
+		kept := bytes.NewBuffer(extent.Next(int(r.readUvarints(extent, 1)[0])))
+		content := bytes.NewBuffer(r.decodeBody(3, extent.Bytes(), 0))
+		versions, times, shapes := readColumn(commitCount), readColumn(commitCount), readColumn(commitCount)
+		expected := c.Sessions["stream"].Messages
+		lengths, version, time := readColumn(uint64(len(expected))), header[3], header[4]
+		for index, shape := range shapes {
+			version += versions[index]
+			time += versions[index]*header[5]>>8 + (times[index]>>1 ^ -(times[index] & 1))
+			for range shape/2 + 1 {
+				var message []byte
+				if shape%2 == 1 {
+					payload := bytes.NewBuffer(kept.Next(int(lengths[0])))
+					fields := r.readUvarints(payload, 3)
+					message = r.decodeBody(fields[0], payload.Bytes(), fields[2])
+				} else {
+					message = content.Next(int(lengths[0]))
+				}
+				if version != expected[0].Version || int64(time) != getTime(version) ||
+					!bytes.Equal(message, expected[0].Data) || (shape%2 == 1) != (index == largeIndex) {
+					t.Fatalf("commit %d has shape %d, version %d, time %d and message %q, expected %+v",
+						index, shape, version, time, message, expected[0])
+				}
+				lengths, expected = lengths[1:], expected[1:]
+			}
 		}
 	})
 }

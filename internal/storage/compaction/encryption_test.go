@@ -217,6 +217,7 @@ func TestTrimBesideDamagedExtentOfTheSameSegmentIsErased(t *testing.T) {
 
 func TestUnencryptedObjectIsEncryptedByItsFirstErasure(t *testing.T) {
 	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		c.WritesPlainExtents = true
 		c.AdjustRun = func(run *formatpb.Run) { run.RewriteCredit = 0 }
 		c.appendToSessions(encryptedSessionCount, 1000)
 		c.Flush()

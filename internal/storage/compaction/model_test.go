@@ -87,6 +87,7 @@ func TestRandomHistoryMatchesTheModelAndLeavesNoGarbage(t *testing.T) {
 			upgradeIndex := rapid.SampledFrom([]int{0, 0, 0, 8, 100}).Draw(t, "actions before the upgrade")
 			for index := range rapid.IntRange(5, 25).Draw(t, "action count") {
 				c.hasOldNodes, c.WritesExtensions = index < upgradeIndex, index >= upgradeIndex+4
+				c.WritesPlainExtents = index < upgradeIndex+2
 				drawAction(t, c)
 				c.CheckTrees()
 				c.CheckBucket()

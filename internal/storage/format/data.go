@@ -11,7 +11,8 @@ import (
 )
 
 // A data object is a header followed by extents. An extent is a sequence of commits and a CRC-32C
-// that is seeded with the session hash, so that another session's extent is never accepted.
+// that is seeded with the session hash, so that another session's extent is never accepted. packed.go has
+// the layout for small commits.
 const dataMagic = "QCDATA_"
 
 // ErrCorruptExtent is the ErrCorrupt of a data object, of which no replica has a copy.
@@ -29,6 +30,14 @@ func AppendCommit(destination []byte, commit Commit) []byte {
 	return bulk.Append(binary.AppendUvarint(destination, uint64(len(commit.Payload))), commit.Payload)
 }
 
+// readCommit is the inverse of AppendCommit.
+func (d *decoder) readCommit() Commit {
+	return Commit{
+		Version: d.readUvarint(), FirstIndex: d.readUvarint(), MessageCount: uint32(d.readBounded(math.MaxUint32)),
+		CommitTime: int64(d.readUvarint()), Payload: d.readBytes(),
+	}
+}
+
 // FinishExtent appends the checksum of the extent that starts at object[offset]. In a data object, seed is the
 // session's hash.
 func FinishExtent(object []byte, offset int64, seed uint64) []byte {
@@ -37,7 +46,7 @@ func FinishExtent(object []byte, offset int64, seed uint64) []byte {
 
 // DecodeExtent verifies data and appends the commits that hold the messages [low, extent.NextIndex).
 // The first may start before low. The last has a lowered MessageCount if it has replaced messages.
-// Their payloads point into data, unless the extent is encrypted.
+// Their payloads can point into data.
 func DecodeExtent(commits []Commit, data []byte, extent Extent, seed, low uint64) ([]Commit, error) {
 	if extent.IsEncrypted() {
 		plaintext := make([]byte, len(data))
@@ -49,12 +58,17 @@ func DecodeExtent(commits []Commit, data []byte, extent Extent, seed, low uint64
 		crc32.Update(uint32(seed), castagnoliTable, data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
 		return nil, fmt.Errorf("%w at offset %d: the checksum differs", ErrCorruptExtent, extent.Offset)
 	}
+	if size > 0 && data[0] == packedMarker {
+		commits, isValid := unpackCommits(commits, data[1:size], extent, low)
+		if !isValid {
+			return nil, fmt.Errorf("%w at offset %d: its packed commits lack some of the messages %d to %d",
+				ErrCorruptExtent, extent.Offset, extent.FirstIndex, extent.NextIndex)
+		}
+		return commits, nil
+	}
 	d := decoder{data: data[:size]}
 	for nextIndex := extent.FirstIndex; nextIndex < extent.NextIndex; {
-		commit := Commit{
-			Version: d.readUvarint(), FirstIndex: d.readUvarint(), MessageCount: uint32(d.readBounded(math.MaxUint32)),
-			CommitTime: int64(d.readUvarint()), Payload: d.readBytes(),
-		}
+		commit := d.readCommit()
 		if d.err != nil || commit.FirstIndex != nextIndex {
 			return nil, fmt.Errorf("%w at offset %d: it lacks message %d", ErrCorruptExtent, extent.Offset, nextIndex)
 		}

@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -93,6 +94,8 @@ func TestLiveCommitsHoldExactlyTheLiveMessages(t *testing.T) {
 func FuzzExtent(f *testing.F) {
 	data := encodeTestExtent(bytes.Fields([]byte("a bb ccc dddd e")))
 	f.Add(data[:len(data)-4], uint8(1), uint8(2))
+	f.Add(PackExtent(encodePlainCommits(newDeltaCommits(6, rand.New(rand.NewPCG(1, 2)))), 0, FlushPacking),
+		uint8(1), uint8(2))
 	f.Fuzz(func(t *testing.T, body []byte, trimmedCount, liveCount uint8) {
 		low := 10 + uint64(trimmedCount)
 		extent := Extent{FirstIndex: 10, NextIndex: low + uint64(liveCount) + 1, HasRemovedMessages: true}

@@ -67,17 +67,6 @@ func SelectVersion(isEncrypted bool) byte {
 	return PlainVersion
 }
 
-// SelectIndexVersion returns the version of an index file, or of a manifest with such runs.
-func SelectIndexVersion(hasSegments, hasMetadata, hasExtensions bool) byte {
-	if hasExtensions {
-		return ExtensionsVersion
-	}
-	if hasMetadata {
-		return MetadataVersion
-	}
-	return SelectVersion(hasSegments)
-}
-
 // HeaderSize is the size of the magic string and version at the start of each stored format.
 const HeaderSize = 8
 

@@ -31,7 +31,14 @@ func EncodeManifest(manifest *Manifest) []byte {
 func GetRunsVersion(runs ...*formatpb.Run) byte {
 	var version byte = PlainVersion
 	for _, run := range runs {
-		version = max(version, SelectIndexVersion(run.GetHasSegments(), run.GetHasMetadata(), run.GetHasExtensions()))
+		switch {
+		case run.GetHasExtensions() || run.GetHasPackedExtents():
+			version = max(version, ExtensionsVersion)
+		case run.GetHasMetadata():
+			version = max(version, MetadataVersion)
+		default:
+			version = max(version, SelectVersion(run.GetHasSegments()))
+		}
 	}
 	return version
 }

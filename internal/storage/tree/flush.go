@@ -55,7 +55,10 @@ type FlushInput struct {
 
 // WriteRun uploads input and returns the edit that adds it to the manifest.
 func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
-	w := s.newRunWriter(ctx, job, writerOptions{hasMetadata: input.HasMetadata, hasExtensions: input.HasExtensions})
+	w := s.newRunWriter(ctx, job, writerOptions{
+		hasMetadata: input.HasMetadata, hasExtensions: input.HasExtensions,
+		packsExtents: s.mayPackExtents(), packingLevel: format.FlushPacking,
+	})
 	defer w.close()
 	if input.IsUncommitted {
 		format.WriteUncommittedMarker(w.file)

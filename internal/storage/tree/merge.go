@@ -105,6 +105,8 @@ type merger struct {
 	reclaimableBytes int64
 	// droppedDeleteVersion is the highest version of the tombstones that the output omits.
 	droppedDeleteVersion uint64
+	// copiedBytes is the size of the input extents that the merge has written again.
+	copiedBytes int64
 
 	extents  queue[queuedExtent]
 	sessions queue[queuedSession]
@@ -122,7 +124,10 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 	m.keepStep, m.sessionStep, m.copyStep = m.keepNextExtent, m.finishNextSession, m.copyNextExtent
 	m.loader.reusesMemory = true
 	defer m.loader.releaseBatches()
-	options := writerOptions{maxUploadCount: mergeUploadCount, encrypts: input.Encrypts}
+	options := writerOptions{
+		maxUploadCount: mergeUploadCount, encrypts: input.Encrypts,
+		packsExtents: s.mayPackExtents(), packingLevel: format.MergePacking,
+	}
 	if input.IsUrgent {
 		options.maxUploadCount, options.maxUploadMemorySize = urgentUploadCount, urgentUploadMemorySize
 	}
@@ -131,6 +136,7 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 		options.encrypts = options.encrypts || reader.Run.HasSegments
 		options.hasMetadata = options.hasMetadata || reader.Run.HasMetadata
 		options.hasExtensions = options.hasExtensions || reader.Run.HasExtensions
+		options.packsExtents = options.packsExtents || reader.Run.HasPackedExtents
 		m.keys = append(m.keys, make([]string, len(input.Objects[runIndex])))
 		m.kept = append(m.kept, make([]*keptObject, len(input.Objects[runIndex])))
 	}
@@ -313,12 +319,26 @@ func (m *merger) decodeExtent(
 
 func (m *merger) copyCommits(extent format.Extent, hash keyspace.SessionHash) error {
 	m.writer.sessionHash = hash
+	m.copiedBytes += extent.Length
 	for _, commit := range m.commits {
 		if err := m.writer.addCommit(commit); err != nil {
 			return err
 		}
 	}
 	return m.Pace(extent.Length)
+}
+
+// getForfeitedCredit returns the credit of the bytes that packing has saved. The budget of uploads applies to the
+// bytes that stay, and a merge packs small commits much more densely than their flushes could.
+func (m *merger) getForfeitedCredit() int64 {
+	if !m.writer.hasPackedExtent {
+		return 0
+	}
+	savedBytes := m.copiedBytes - m.writer.uploadedBytes
+	for _, reader := range m.Runs {
+		savedBytes += format.GetRunIndexSize(reader.Run)
+	}
+	return max(0, savedBytes) * uploadBudgetPercent / 100
 }
 
 // describeInputs lists the replaced runs and objects, and marks the kept objects that hold garbage.
@@ -356,7 +376,7 @@ func (m *merger) markObject(object *format.Object, liveBytes int64, input *forma
 }
 
 func (m *merger) describeOutput(run *formatpb.Run) {
-	run.RewriteCredit = -m.writer.uploadedBytes
+	run.RewriteCredit = -m.writer.uploadedBytes - m.getForfeitedCredit()
 	run.ReclaimableBytes = m.reclaimableBytes
 	run.OldestUpdateTime = m.writer.oldestUpdateTime
 	run.OldestRemovalTime = m.getOldestRemovalTime()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -163,7 +164,12 @@ func (r *rebuilder) appendCommits(
 // finishExtent also stores the object if extent is its last, and reads it back.
 func (r *rebuilder) finishExtent(ctx context.Context, extent format.Extent, sessionHash keyspace.SessionHash) error {
 	object := r.outputObjects[extent.ObjectIndex]
-	r.content = format.FinishExtent(r.content, min(extent.Offset, int64(len(r.content))), uint64(sessionHash))
+	offset := min(extent.Offset, int64(len(r.content)))
+	// The merge has packed exactly those extents that are shorter than their plain form.
+	if int64(len(r.content))+crc32.Size > extent.Offset+extent.Length {
+		r.content = format.PackExtent(r.content, offset, format.MergePacking)
+	}
+	r.content = format.FinishExtent(r.content, offset, uint64(sessionHash))
 	if size, expected := int64(len(r.content)), extent.Offset+extent.Length; size != expected {
 		return fmt.Errorf("%w: a rebuilt extent of %s ends at offset %d, expected %d",
 			format.ErrCorrupt, object.ID.GetDataKey(), size, expected)

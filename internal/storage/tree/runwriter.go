@@ -46,8 +46,17 @@ type writerOptions struct {
 	encrypts bool
 	// hasMetadata selects format.MetadataVersion.
 	hasMetadata bool
-	// hasExtensions selects format.ExtensionsVersion.
-	hasExtensions bool
+	// Each of these selects format.ExtensionsVersion.
+	hasExtensions, packsExtents bool
+	packingLevel                format.PackingLevel
+}
+
+// newRun returns a run with the flags of the options.
+func (o writerOptions) newRun() *formatpb.Run {
+	return &formatpb.Run{
+		HasSegments: o.encrypts, HasMetadata: o.hasMetadata, HasExtensions: o.hasExtensions,
+		HasPackedExtents: o.packsExtents,
+	}
 }
 
 // runWriter streams one run: its data objects and its index file are uploaded as they fill.
@@ -89,6 +98,7 @@ type runWriter struct {
 
 	sessionCount, liveBytes, uploadedBytes int64
 	oldestUpdateTime                       int64
+	hasPackedExtent                        bool
 }
 
 func (s *IndexStore) newRunWriter(ctx context.Context, job *Job, options writerOptions) *runWriter {
@@ -97,8 +107,7 @@ func (s *IndexStore) newRunWriter(ctx context.Context, job *Job, options writerO
 	w.uploadMemory = sched.NewSemaphore(s.options.Runtime, cmp.Or(w.maxUploadMemorySize, uploadMemorySize))
 	w.pacer = pacing.NewPacer(ctx)
 	w.copy = w.local.newWriter(w.pacer)
-	version := format.SelectIndexVersion(w.encrypts, w.hasMetadata, w.hasExtensions)
-	w.file = format.NewFileWriter(w.local.id, version, w.acquirePartBuffer, w.storePart)
+	w.file = format.NewFileWriter(w.local.id, format.GetRunsVersion(w.newRun()), w.acquirePartBuffer, w.storePart)
 	w.sessions = format.NewTableWriter(w.file, w.maxSessionCount)
 	w.requests = format.NewTableWriter(w.file, 0)
 	w.removals = format.NewTableWriter(w.file, 0)
@@ -213,6 +222,10 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 func (w *runWriter) finishExtent() {
 	if w.isExtentOpen {
 		extent := &w.extents[len(w.extents)-1]
+		if plainSize := len(w.object); w.packsExtents {
+			w.object = format.PackExtent(w.object, extent.Offset, w.packingLevel)
+			w.hasPackedExtent = w.hasPackedExtent || len(w.object) < plainSize
+		}
 		w.object, w.isExtentOpen = format.FinishExtent(w.object, extent.Offset, uint64(w.sessionHash)), false
 		extent.Length = int64(len(w.object)) - extent.Offset
 	}
@@ -268,13 +281,12 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	if w.sessions.IsEmpty() && w.requests.IsEmpty() && w.removals.IsEmpty() && len(w.objects) == 0 {
 		return nil
 	}
-	run := &formatpb.Run{Sessions: w.sessions.Finish(), ObjectCount: int64(len(w.objects)), LiveBytes: w.liveBytes}
+	run := w.newRun()
+	run.Sessions, run.ObjectCount, run.LiveBytes = w.sessions.Finish(), int64(len(w.objects)), w.liveBytes
 	run.Requests = finishOptionalTable(w.requests)
 	run.HasDigestFilter = run.Requests != nil && !w.omitsDigestFilter
 	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
-	run.HasSegments = w.encrypts
-	run.HasMetadata, run.HasExtensions = w.hasMetadata, w.hasExtensions
 	listWriters(run, w.objects, func(format.ObjectID) bool { return true })
 	return run
 }

@@ -60,6 +60,12 @@ type Options struct {
 	Layout        Layout
 	// GenerateKey is nil, except in tests that must repeat exactly or know what each key decrypts.
 	GenerateKey KeyFunc
+	// MayPackExtents, unless nil, reports whether clusterformat.PackedExtents is active. Any task may call it.
+	MayPackExtents func() bool
+}
+
+func (s *IndexStore) mayPackExtents() bool {
+	return s.options.MayPackExtents != nil && s.options.MayPackExtents()
 }
 
 // IndexStore holds the local index files of all partitions on a node. It is safe for concurrent use.

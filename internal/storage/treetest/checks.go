@@ -164,6 +164,9 @@ func (c *Cluster) FindBytes(patterns [][]byte) string {
 	}
 	patterns = slices.Concat(patterns, c.listDecryptableForms(patterns, keyHolders))
 	for index, data := range contents {
+		for _, content := range FindFrames(contents[index]) {
+			data = slices.Concat(data, content)
+		}
 		if slices.ContainsFunc(patterns, func(pattern []byte) bool { return bytes.Contains(data, pattern) }) {
 			return objects[index].Key
 		}

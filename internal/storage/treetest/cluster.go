@@ -70,6 +70,8 @@ type Cluster struct {
 	ForgetsSegments bool
 	// WritesExtensions makes each write change one of three extensions of its session.
 	WritesExtensions bool
+	// WritesPlainExtents keeps flushes and merges from packing, as before a cluster is finalized.
+	WritesPlainExtents bool
 	// WritesManifestCopies makes partitions publish as a node does. Otherwise they write no copy, like release 0.3.
 	WritesManifestCopies bool
 
@@ -116,7 +118,7 @@ func (c *Cluster) start(manifests []*format.Manifest) {
 	c.Check(err)
 	c.Trees, err = tree.NewIndexStore(tree.Options{
 		Runtime: c.Runtime, FS: c.Disk, Store: c.Store, Cache: c.Cache, IndexCacheSize: 256 << 10, Logger: logger,
-		Layout: c.Layout, GenerateKey: c.generateKey,
+		Layout: c.Layout, GenerateKey: c.generateKey, MayPackExtents: func() bool { return !c.WritesPlainExtents },
 	})
 	c.Check(err)
 	c.Partitions = nil
@@ -211,6 +213,15 @@ func (c *Cluster) NewMessages(count, size int) [][]byte {
 	for index := range messages {
 		messages[index] = make([]byte, size)
 		_, _ = c.random.Read(messages[index]) // It never fails.
+	}
+	return messages
+}
+
+// NewDeltas returns distinct small messages, which a packed extent compresses.
+func (c *Cluster) NewDeltas(count int) [][]byte {
+	messages := c.NewMessages(count, 8)
+	for index, message := range messages {
+		messages[index] = fmt.Appendf(nil, `{"type":"text-delta","delta":"%x"}`, message)
 	}
 	return messages
 }

@@ -17,6 +17,10 @@ func (c *Cluster) DrawChange(t *rapid.T, sessionCount int) {
 	id := GetSessionID(rapid.IntRange(0, sessionCount-1).Draw(t, "session"))
 	session, operation := c.Sessions[id], rapid.IntRange(0, 9).Draw(t, "operation")
 	switch {
+	case operation == 0:
+		for _, delta := range c.NewDeltas(rapid.IntRange(1, 12).Draw(t, "delta count")) {
+			c.Append(id, delta)
+		}
 	case session == nil || session.Head.IsDeleted || operation < 6:
 		c.Append(id, c.NewMessages(rapid.IntRange(0, 4).Draw(t, "message count"),
 			rapid.SampledFrom([]int{16, 16, 40, 20_000}).Draw(t, "size"))...)

@@ -30,8 +30,8 @@ func (c *Cluster) listDecryptableForms(patterns, contents [][]byte) (forms [][]b
 			continue
 		}
 		for _, pattern := range patterns {
-			if start := bytes.Index(s.plaintext, pattern); start >= 0 {
-				forms = append(forms, s.ciphertext[start:][:len(pattern)])
+			if start, end := LocateBytes(s.plaintext, pattern); start < end {
+				forms = append(forms, s.ciphertext[start:end])
 			}
 		}
 	}
