@@ -31,7 +31,7 @@ func (p *partition) hasUnpublishedGeneration() bool {
 //
 // Only a recovery leaves a group with one member. The need is derived from that membership, so that no
 // crash can separate the two. Every later manifest and member follows this edit in the log, and the
-// barrier of a read waits for it.
+// barrier of a read waits for the proposals of SetLeading.
 func (p *partition) startHistoryAfterRecovery() {
 	membership := p.state.Group.Membership()
 	if len(membership.Members) > 1 || p.state.Manifest.LogIndex >= membership.Index {

@@ -38,7 +38,7 @@ func (s *Shard) ConfirmLeader(hash uint64, confirmedGroup *replication.Group, ca
 	if group := p.state.Group; group == confirmedGroup {
 		finish(group.IsLeading() || group.IsBlocked())
 	} else {
-		group.Barrier(finish)
+		group.ReadBarrier(finish)
 	}
 }
 

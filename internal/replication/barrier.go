@@ -10,22 +10,8 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// barrierBatch completes when index is applied.
-type barrierBatch struct {
-	index     uint64
-	callbacks []func(isConfirmed bool)
-}
-
-// heldBarriers wait for the result of an election. A client that has lost its leader sends its requests to
-// another replica, and so learns the result at once and without polling.
-type heldBarriers struct {
-	callbacks []func(isConfirmed bool)
-	deadline  time.Duration
-}
-
-// barriers confirms leadership for reads. An entry that is proposed after a barrier and commits in
-// the same term confirms it, so a busy group sends no message for reads. An idle one uses ReadIndex.
-// So does a blocked leader, whose unapplied entries are uncommitted and whose writes are already answered.
+// barriers confirms leadership by raft's ReadIndex, in which a quorum answers a heartbeat without a sync. Each
+// iteration of the event loop starts at most one round per group, and rounds overlap. See journal/read-barriers.md.
 type barriers struct {
 	*replicaState
 	host  nodeView
@@ -35,110 +21,153 @@ type barriers struct {
 		isElectionExpected() bool
 	}
 
-	held    heldBarriers
+	// held waits for the result of an election, until heldDeadline. A client that has lost its leader sends its
+	// requests to another replica, and so learns the result at once and without polling.
+	held         []heldBarrier
+	heldDeadline time.Duration
+	// The queues are separate, so that a stalled proposal neither delays nor fails a read.
+	reads, proposals barrierQueue
+	lastRoundID      uint64
+	// initialIndex is the last index that StateMachine.SetLeading has proposed. Such entries complete the state of a
+	// new leader, so reads wait for them.
+	initialIndex uint64
+}
+
+type heldBarrier struct {
+	queue    *barrierQueue
+	callback func(isConfirmed bool)
+}
+
+// barrierQueue holds the barriers of one kind, which complete in order.
+type barrierQueue struct {
+	// waiting has no round yet.
 	waiting []func(isConfirmed bool)
-	// reading is the batch of the ReadIndex request with ID readID.
-	reading  barrierBatch
-	readID   uint64
-	attached []barrierBatch
+	rounds  []barrierRound
 	// blockedSince is 0, or the first tick that found a barrier waiting since one last completed.
 	blockedSince time.Duration
 }
 
-// Barrier calls callback with true once this replica has confirmed that it led after this call and
-// has applied everything that it had proposed, or with false if it stops leading first or
-// timeouts.Barrier expires. During an election it first waits for the result. A blocked leader confirms only that it
-// has applied every committed entry.
-func (g *Group) Barrier(callback func(isConfirmed bool)) { g.barriers.addBarrier(callback) }
-
-func (b *barriers) addBarrier(callback func(isConfirmed bool)) {
-	if !b.isLeading && b.group.isElectionExpected() {
-		b.holdBarrier(callback)
-	} else {
-		b.startBarrier(callback)
-	}
+// barrierRound completes when the ReadIndex request with id is confirmed, and index is applied.
+type barrierRound struct {
+	id, index   uint64
+	isConfirmed bool
+	callbacks   []func(isConfirmed bool)
 }
 
-func (b *barriers) holdBarrier(callback func(isConfirmed bool)) {
-	if len(b.held.callbacks) == 0 {
-		b.held.deadline = b.host.Now() + timeouts.ElectionHold
+// ReadBarrier calls callback with true once this replica has confirmed that it led after this call, and has applied
+// every entry that was committed by then. It calls it with false if the replica stops leading first or
+// timeouts.Barrier expires. During an election it first waits for the result.
+func (b *barriers) ReadBarrier(callback func(isConfirmed bool)) { b.addBarrier(&b.reads, callback) }
+
+// Barrier is ReadBarrier for an answer that depends on uncommitted proposals. It also waits until the replica has
+// applied everything that it proposes up to the end of the next StateMachine.Process, unless it is a blocked leader.
+func (b *barriers) Barrier(callback func(isConfirmed bool)) { b.addBarrier(&b.proposals, callback) }
+
+func (b *barriers) addBarrier(queue *barrierQueue, callback func(isConfirmed bool)) {
+	if b.isLeading || !b.group.isElectionExpected() {
+		b.startBarrier(queue, callback)
+		return
 	}
-	b.held.callbacks = append(b.held.callbacks, callback)
+	if len(b.held) == 0 {
+		b.heldDeadline = b.host.Now() + timeouts.ElectionHold
+	}
+	b.held = append(b.held, heldBarrier{queue, callback})
 }
 
 func (b *barriers) releaseHeldBarriers() {
 	held := b.held
-	if len(held.callbacks) == 0 || b.group.isElectionExpected() && b.host.Now() < held.deadline {
+	if len(held) == 0 || b.group.isElectionExpected() && b.host.Now() < b.heldDeadline {
 		return
 	}
-	b.held = heldBarriers{}
-	for _, callback := range held.callbacks {
-		b.startBarrier(callback)
+	b.held = nil
+	for _, barrier := range held {
+		b.startBarrier(barrier.queue, barrier.callback)
 	}
 }
 
-func (b *barriers) startBarrier(callback func(isConfirmed bool)) {
+func (b *barriers) startBarrier(queue *barrierQueue, callback func(isConfirmed bool)) {
 	if !b.group.canConfirmReads() {
 		callback(false)
 		return
 	}
-	b.waiting = append(b.waiting, callback)
+	queue.waiting = append(queue.waiting, callback)
 	b.group.Wake()
 }
 
-func (b *barriers) attach(index uint64) {
-	if len(b.waiting) > 0 && b.isLeading {
-		b.attached = append(b.attached, barrierBatch{index, b.waiting})
-		b.waiting = nil
-	}
-}
-
-// requestReadIndex confirms the waiting barriers if no proposal is pending. proposedIndex is the end of the log.
+// requestReadIndex starts a round for the waiting barriers. proposedIndex is the end of the log.
 func (b *barriers) requestReadIndex(proposedIndex uint64) {
-	if len(b.waiting) == 0 || b.reading.callbacks != nil || b.isLeading && b.appliedIndex < proposedIndex {
+	if len(b.reads.waiting) == 0 && len(b.proposals.waiting) == 0 {
 		return
 	}
-	b.readID++
-	b.reading, b.waiting = barrierBatch{callbacks: b.waiting}, nil
-	b.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, b.readID))
+	initialIndex := b.initialIndex
+	if !b.isLeading {
+		// The unapplied entries of a blocked leader are uncommitted, and its writes are already answered.
+		initialIndex, proposedIndex = 0, 0
+	}
+	b.lastRoundID++
+	b.reads.startRound(b.lastRoundID, initialIndex)
+	b.proposals.startRound(b.lastRoundID, proposedIndex)
+	b.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, b.lastRoundID))
 }
 
-func (b *barriers) handleReadStates(states []raft.ReadState) {
-	for _, state := range states {
-		if binary.LittleEndian.Uint64(state.RequestCtx) == b.readID && b.reading.callbacks != nil {
-			// That index was committed when the request started, so the batch goes first.
-			b.reading.index = state.Index
-			b.attached = slices.Insert(b.attached, 0, b.reading)
-			b.reading = barrierBatch{}
+// releaseBarriers follows each raft.Ready, of which states is a field.
+func (b *barriers) releaseBarriers(states []raft.ReadState) {
+	for _, queue := range [...]*barrierQueue{&b.reads, &b.proposals} {
+		for _, state := range states {
+			queue.confirmRound(binary.LittleEndian.Uint64(state.RequestCtx), state.Index)
 		}
+		queue.releaseRounds(b.appliedIndex)
 	}
 }
 
-func (b *barriers) release(appliedIndex uint64) {
-	for len(b.attached) > 0 && b.attached[0].index <= appliedIndex {
-		callbacks := b.attached[0].callbacks
-		b.attached, b.blockedSince = slices.Delete(b.attached, 0, 1), 0
+func (b *barriers) expireBarriers() {
+	b.reads.expireBarriers(b.host.Now())
+	b.proposals.expireBarriers(b.host.Now())
+}
+
+func (b *barriers) failBarriers() {
+	b.reads.failBarriers()
+	b.proposals.failBarriers()
+}
+
+func (q *barrierQueue) startRound(id, index uint64) {
+	if len(q.waiting) > 0 {
+		q.rounds, q.waiting = append(q.rounds, barrierRound{id: id, index: index, callbacks: q.waiting}), nil
+	}
+}
+
+func (q *barrierQueue) confirmRound(id, commitIndex uint64) {
+	if offset := slices.IndexFunc(q.rounds, func(round barrierRound) bool { return round.id == id }); offset >= 0 {
+		round := &q.rounds[offset]
+		round.isConfirmed, round.index = true, max(round.index, commitIndex)
+	}
+}
+
+func (q *barrierQueue) releaseRounds(appliedIndex uint64) {
+	for len(q.rounds) > 0 && q.rounds[0].isConfirmed && q.rounds[0].index <= appliedIndex {
+		callbacks := q.rounds[0].callbacks
+		q.rounds, q.blockedSince = slices.Delete(q.rounds, 0, 1), 0
 		for _, callback := range callbacks {
 			callback(true)
 		}
 	}
 }
 
-func (b *barriers) tick(now time.Duration) {
+func (q *barrierQueue) expireBarriers(now time.Duration) {
 	switch {
-	case len(b.waiting) == 0 && len(b.attached) == 0 && b.reading.callbacks == nil:
-	case b.blockedSince == 0:
-		b.blockedSince = now
-	case now-b.blockedSince >= timeouts.Barrier:
-		b.fail()
+	case len(q.waiting) == 0 && len(q.rounds) == 0:
+	case q.blockedSince == 0:
+		q.blockedSince = now
+	case now-q.blockedSince >= timeouts.Barrier:
+		q.failBarriers()
 	}
 }
 
-func (b *barriers) fail() {
-	batches := append(b.attached, b.reading, barrierBatch{callbacks: b.waiting})
-	b.attached, b.reading, b.waiting, b.blockedSince = nil, barrierBatch{}, nil, 0
-	for _, batch := range batches {
-		for _, callback := range batch.callbacks {
+func (q *barrierQueue) failBarriers() {
+	rounds := append(q.rounds, barrierRound{callbacks: q.waiting})
+	*q = barrierQueue{}
+	for _, round := range rounds {
+		for _, callback := range round.callbacks {
 			callback(false)
 		}
 	}

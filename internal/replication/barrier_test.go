@@ -30,44 +30,81 @@ func (f *barrierFixture) isElectionExpected() bool { return f.hasElection }
 
 func (f *barrierFixture) canConfirmReads() bool { return f.isLeading || f.isBlocked }
 
-func (f *barrierFixture) addBarrier(name string) {
-	f.barriers.addBarrier(func(isConfirmed bool) { f.calls = append(f.calls, fmt.Sprint(name, " ", isConfirmed)) })
+func (f *barrierFixture) newCallback(name string) func(bool) {
+	return func(isConfirmed bool) { f.calls = append(f.calls, fmt.Sprint(name, " ", isConfirmed)) }
 }
 
-func TestOnlyALaterProposalConfirmsABarrier(t *testing.T) {
-	f, b := newBarrierFixture(t)
-	f.addBarrier("first")
-	b.attach(11)
-	f.addBarrier("second")
-	b.release(10)
-	f.requireCalls(t)
-	b.release(11)
-	f.requireCalls(t, "first true")
-
-	b.tick(time.Hour)
-	b.tick(time.Hour + timeouts.Barrier - 1)
-	f.requireCalls(t)
-	b.tick(time.Hour + timeouts.Barrier)
-	f.requireCalls(t, "second false")
+func (f *barrierFixture) confirmRound(id, commitIndex uint64) {
+	state := raft.ReadState{Index: commitIndex, RequestCtx: binary.LittleEndian.AppendUint64(nil, id)}
+	f.barriers.releaseBarriers([]raft.ReadState{state})
 }
 
-func TestOnlyItsOwnReadIndexConfirmsABarrier(t *testing.T) {
+func (f *barrierFixture) applyUpTo(index uint64) {
+	f.appliedIndex = index
+	f.barriers.releaseBarriers(nil)
+}
+
+func TestOnlyABarrierWaitsForProposals(t *testing.T) {
 	f, b := newBarrierFixture(t)
-	b.readID = 1
-	f.addBarrier("read")
-	b.requestReadIndex(10)
-	b.handleReadStates([]raft.ReadState{{RequestCtx: binary.LittleEndian.AppendUint64(nil, 1)}})
-	b.release(10)
+	b.Barrier(f.newCallback("conflict"))
+	b.ReadBarrier(f.newCallback("read"))
+	b.requestReadIndex(11)
+	f.applyUpTo(10)
 	f.requireCalls(t)
-	b.handleReadStates([]raft.ReadState{{RequestCtx: binary.LittleEndian.AppendUint64(nil, 2)}})
-	b.release(10)
+	f.confirmRound(1, 10)
 	f.requireCalls(t, "read true")
+	f.applyUpTo(11)
+	f.requireCalls(t, "conflict true")
+}
+
+func TestCompletedReadsDoNotPostponeTheTimeoutOfABarrier(t *testing.T) {
+	f, b := newBarrierFixture(t)
+	f.appliedIndex, f.now = 10, time.Hour
+	b.Barrier(f.newCallback("conflict"))
+	b.ReadBarrier(f.newCallback("first read"))
+	b.requestReadIndex(11)
+	b.expireBarriers()
+	f.confirmRound(1, 10)
+	b.ReadBarrier(f.newCallback("second read"))
+	f.now += timeouts.Barrier - 1
+	b.expireBarriers()
+	f.requireCalls(t, "first read true")
+	f.now++
+	b.expireBarriers()
+	f.requireCalls(t, "conflict false")
+}
+
+func TestOnlyItsOwnRoundConfirmsABarrier(t *testing.T) {
+	f, b := newBarrierFixture(t)
+	f.appliedIndex = 10
+	for _, name := range []string{"first", "second"} {
+		b.ReadBarrier(f.newCallback(name))
+		b.requestReadIndex(10)
+	}
+	b.ReadBarrier(f.newCallback("third"))
+	f.confirmRound(1, 10)
+	f.requireCalls(t, "first true")
+	f.confirmRound(2, 10)
+	f.requireCalls(t, "second true")
+}
+
+func TestReadWaitsForTheCommitIndexAndTheInitialProposals(t *testing.T) {
+	for _, indexes := range []struct{ initial, commit uint64 }{{11, 10}, {10, 11}} {
+		f, b := newBarrierFixture(t)
+		f.appliedIndex, b.initialIndex = 10, indexes.initial
+		b.ReadBarrier(f.newCallback("read"))
+		b.requestReadIndex(12)
+		f.confirmRound(1, indexes.commit)
+		f.requireCalls(t)
+		f.applyUpTo(11)
+		f.requireCalls(t, "read true")
+	}
 }
 
 func TestBarrierWaitsForAnElectionUpToTheHoldTime(t *testing.T) {
 	f, b := newBarrierFixture(t)
 	f.isLeading, f.hasElection = false, true
-	f.addBarrier("expired")
+	b.ReadBarrier(f.newCallback("expired"))
 	f.now += timeouts.ElectionHold - 1
 	b.releaseHeldBarriers()
 	f.requireCalls(t)
@@ -75,25 +112,24 @@ func TestBarrierWaitsForAnElectionUpToTheHoldTime(t *testing.T) {
 	b.releaseHeldBarriers()
 	f.requireCalls(t, "expired false")
 
-	f.addBarrier("elected")
+	b.ReadBarrier(f.newCallback("elected"))
 	f.isLeading, f.hasElection = true, false
-	b.fail() // Group.setLeading does this for the barriers of the previous term.
+	b.failBarriers() // Group.setLeading does this for the barriers of the previous term.
 	b.releaseHeldBarriers()
+	b.requestReadIndex(0)
 	f.requireCalls(t)
-	b.attach(11)
-	b.release(11)
+	f.confirmRound(1, 0)
 	f.requireCalls(t, "elected true")
 }
 
-func TestBlockedLeaderConfirmsAReadOnceItHasAppliedTheReadIndex(t *testing.T) {
+func TestBlockedLeaderConfirmsABarrierOnceItHasAppliedTheReadIndex(t *testing.T) {
 	f, b := newBarrierFixture(t)
-	f.isLeading, f.isBlocked = false, true
-	f.addBarrier("read")
+	f.isLeading, f.isBlocked, f.appliedIndex, b.initialIndex = false, true, 10, 100
+	b.ReadBarrier(f.newCallback("read"))
+	b.Barrier(f.newCallback("barrier"))
 	b.requestReadIndex(100)
-	b.release(10)
-	b.handleReadStates([]raft.ReadState{{Index: 11, RequestCtx: binary.LittleEndian.AppendUint64(nil, b.readID)}})
-	b.release(10)
+	f.confirmRound(1, 11)
 	f.requireCalls(t)
-	b.release(11)
-	f.requireCalls(t, "read true")
+	f.applyUpTo(11)
+	f.requireCalls(t, "read true", "barrier true")
 }

@@ -48,6 +48,9 @@ type follower struct {
 	reportedMembers []*rpb.Member
 	// needsAppend permits one append without entries.
 	needsAppend bool
+	// Each tick sets isHeartbeatDue until the next heartbeat, and isAppendCheckDue until the next response. The other
+	// heartbeats only confirm barriers, and are as frequent as appends.
+	isHeartbeatDue, isAppendCheckDue bool
 	// lastAppendStart is the first index of the last append in this tick, or 0.
 	lastAppendStart uint64
 	// readyAt and missingSince are 0 unless reports say that the replica is ready or does not exist.
@@ -72,18 +75,25 @@ func (t *followerTracker) isCurrent(member *rpb.Member) bool {
 	return member.ReplicaId == t.replicaID || f != nil && f.isCurrent
 }
 
-func (t *followerTracker) handleHeartbeatResponse(message *rpb.RaftMessage) {
-	if f := t.byReplicaID[message.From]; f != nil {
+func (t *followerTracker) handleHeartbeatResponse(replicaID uint64) {
+	if f := t.byReplicaID[replicaID]; f != nil {
 		f.missingSince = 0
 		// raft detects a lost append by an empty one after a heartbeat.
-		f.needsAppend = f.needsAppend || len(message.Context) == 0 || !f.isCurrent
+		f.needsAppend = f.needsAppend || f.isAppendCheckDue || !f.isCurrent
+		f.isAppendCheckDue = false
 	}
 }
 
 // shouldDrop reports whether message is withheld from a full follower, is a duplicate or carries only a commit
-// index. Followers learn that index from the next entry or heartbeat, which halves the messages per entry.
+// index. Followers learn that index from the next entry or heartbeat, which halves the messages per entry. A
+// lagging follower that the quorum does not need gets one heartbeat per tick, because raft probes it after each.
 func (t *followerTracker) shouldDrop(message *raftpb.Message) bool {
 	f := t.byReplicaID[message.GetTo()]
+	if f != nil && message.GetType() == raftpb.MsgHeartbeat {
+		isNeedless := f.isPaced && !f.isHeartbeatDue
+		f.isHeartbeatDue = false
+		return isNeedless
+	}
 	if f == nil || message.GetType() != raftpb.MsgApp {
 		return false
 	}
@@ -115,7 +125,7 @@ func (t *followerTracker) tick() {
 			return
 		}
 		f := t.getFollower(replicaID)
-		f.lastAppendStart = 0
+		f.lastAppendStart, f.isHeartbeatDue, f.isAppendCheckDue = 0, true, true
 		f.isReplicating = progress.State == tracker.StateReplicate
 		f.isCurrent = f.isReplicating && progress.Match >= t.commitHistory[0] &&
 			t.host.GetMemberPeer(member).IsLive(t.host.Now())

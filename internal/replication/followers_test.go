@@ -78,3 +78,32 @@ func TestGroupsShareTheCatchUpRateOfTheirNode(t *testing.T) {
 		t.Errorf("%d groups sent %d appends in a second, expected %d", groupCount, len(node.calls), appendsPerSecond)
 	}
 }
+
+// Under reads every heartbeat can have a context, so the tick decides which response may reveal a lost append.
+func TestOneHeartbeatResponsePerTickPermitsAnEmptyAppend(t *testing.T) {
+	_, followers := newLeaderTracker(t)
+	followers.getFollower(2).isAppendCheckDue = true
+	for responseCount := range 3 {
+		followers.handleHeartbeatResponse(2)
+		isDropped := followers.shouldDrop(&raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(2))})
+		if isDropped != (responseCount > 0) {
+			t.Errorf("isDropped is %t after %d earlier responses", isDropped, responseCount)
+		}
+	}
+}
+
+func TestLaggingFollowerConfirmsBarriersOnlyIfTheQuorumNeedsIt(t *testing.T) {
+	for _, isOtherCurrent := range []bool{true, false} {
+		_, followers := newLeaderTracker(t)
+		followers.getFollower(2).isCurrent = isOtherCurrent
+		*followers.getFollower(3) = follower{isHeartbeatDue: true}
+		followers.updateWithheldFollowers()
+		heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(3))}
+		if followers.shouldDrop(heartbeat) {
+			t.Error("the heartbeat of the tick was dropped")
+		}
+		if isDropped := followers.shouldDrop(heartbeat); isDropped != isOtherCurrent {
+			t.Errorf("isDropped is %t while isOtherCurrent is %t", isDropped, isOtherCurrent)
+		}
+	}
+}

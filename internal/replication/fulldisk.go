@@ -62,7 +62,7 @@ func (g *Group) endBlockage() {
 	wasBlocked := g.IsBlocked()
 	g.blockage = blockage{}
 	if wasBlocked {
-		g.barriers.fail()
+		g.failBarriers()
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 type Group struct {
 	replicaState
 	memberView
+	barriers
 	host     Host
 	set      *GroupSet
 	options  *Options
@@ -55,7 +56,6 @@ type Group struct {
 	suspension             suspensionAnswers
 	promotions             pendingVoters
 	unverifiedQuorumStarts unverifiedQuorumStarts
-	barriers               barriers
 	logLoader              logLoader
 	// followers, reconfigurer and blockage have a leader's state for one term.
 	followers    followerTracker
@@ -175,7 +175,7 @@ func (g *Group) close() {
 		g.setLeading(false)
 		g.isClosed = true
 		g.election.deadline = math.MaxInt64
-		g.barriers.releaseHeldBarriers()
+		g.releaseHeldBarriers()
 		g.machine.Close()
 	}
 }
@@ -211,7 +211,6 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 		return 0, false
 	}
 	g.proposedIndex++
-	g.barriers.attach(g.proposedIndex)
 	g.Wake()
 	return g.proposedIndex, true
 }
@@ -248,7 +247,7 @@ func (g *Group) tick() {
 	if g.unverifiedQuorumStarts.takeDueCommitRecord(g.host.Now(), g.options.Log) {
 		g.log.RecordCommitIndex()
 	}
-	g.barriers.tick(g.host.Now())
+	g.expireBarriers()
 	if g.state == raft.StateLeader {
 		g.handoverTickCount = max(0, g.handoverTickCount-1)
 		g.node.Tick()
@@ -306,7 +305,7 @@ func (g *Group) step(p *peers.Peer, wire *rpb.RaftMessage) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		g.followers.handleHeartbeatResponse(wire)
+		g.followers.handleHeartbeatResponse(wire.From)
 	}
 	if message.GetType() == raftpb.MsgPreVote {
 		g.election.stepPreVote(message)

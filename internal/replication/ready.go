@@ -16,9 +16,9 @@ const maxReadyRounds = 2
 // process lets the state machine propose, and then carries out raft's output.
 func (g *Group) process() {
 	for round := 0; g.isRunning(); round++ {
-		g.barriers.releaseHeldBarriers()
+		g.releaseHeldBarriers()
 		g.machine.Process()
-		g.barriers.requestReadIndex(g.proposedIndex)
+		g.requestReadIndex(g.proposedIndex)
 		if !g.node.HasReady() && !g.logLoader.canApplyEntries() {
 			g.excluder.startIfRequested()
 			break
@@ -56,8 +56,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 		return
 	}
 	g.followers.sendThrottledAppends()
-	g.barriers.handleReadStates(ready.ReadStates)
-	g.barriers.release(g.appliedIndex)
+	g.releaseBarriers(ready.ReadStates)
 }
 
 func (g *Group) updateRole(ready raft.Ready) {
@@ -96,7 +95,8 @@ func (g *Group) setLeading(isLeading bool) {
 	g.isLeading = isLeading
 	g.proposedIndex = g.getLogEnd().index
 	g.machine.SetLeading(isLeading)
-	g.barriers.fail()
+	g.initialIndex = g.proposedIndex
+	g.failBarriers()
 	if isLeading {
 		g.reconfigurer.querySuccessor(g.election.successorID)
 		g.election.successorID = 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/devtools/history"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
@@ -330,7 +331,11 @@ func TestQueriesEndWhileQuorumDisksAreStalled(t *testing.T) {
 		s.commitToAllSessions()
 		s.b.disk.SetStalled(true)
 		s.c.disk.SetStalled(true)
-		// The followers still answer heartbeats, so the leader stays, and this write blocks its barriers.
+		// The followers still answer heartbeats, so the leader stays. Without a context they confirm no barrier.
+		s.dropMessages(s.a, func(message *rpb.RaftMessage) bool {
+			message.Context = nil
+			return false
+		})
 		s.pinnedMachine = s.a
 		_, _ = s.writeSession(s.newAppend(s.sessions[0].id), 1)
 		runningCount := 0
@@ -354,7 +359,7 @@ func TestQueriesEndWhileQuorumDisksAreStalled(t *testing.T) {
 		if runningCount > 0 {
 			s.fail("%d queries still run 3 s after their cancellation", runningCount)
 		}
-		s.pinnedMachine = nil
+		s.pinnedMachine, s.network.filterFrame = nil, nil
 		s.b.disk.SetStalled(false)
 		s.c.disk.SetStalled(false)
 	})
