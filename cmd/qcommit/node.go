@@ -69,6 +69,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "",
 		"`address` at which others reach --listen (default: --listen)")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; a partition's replicas are spread over zones")
+	flags.IntVar(&options.ShardCount, "shards", 0,
+		"`number` of event loops that share the partitions; with 0, it follows from the cores")
 	flags.Var((*byteSize)(&options.BufferLimit), "buffer-limit",
 		"unflushed bytes on this node at which commits are refused; with 0, only the disk limits them")
 	flags.Var((*byteSize)(&options.MemoryCacheSize), "memory-cache",

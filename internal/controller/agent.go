@@ -49,7 +49,7 @@ const (
 	GroupID = clustermap.ControllerID
 )
 
-// Partitions is the node's partition manager. Its methods run on the event loop.
+// Partitions is the node's partition manager. Its methods run in a callback of shard.Set.Post.
 type Partitions interface {
 	GetReports() []partition.Report
 	RequestSplit(firstHash uint64, depth uint32)
@@ -77,7 +77,7 @@ type AgentOptions struct {
 	Log        *logstore.Store
 	Store      objstore.Store
 	Network    transport.Network
-	Host       *shard.Loop
+	Host       *shard.Set
 	Partitions Partitions
 	// ReadIndexPages reads a local index file for another replica.
 	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
@@ -294,8 +294,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 	}
 }
 
-// runOnLoop returns the result of callback, which runs on the event loop.
-func runOnLoop[T any](ctx context.Context, host *shard.Loop, callback func() T) (T, error) {
+// runOnLoop returns the result of callback, which runs while all event loops are paused.
+func runOnLoop[T any](ctx context.Context, host *shard.Set, callback func() T) (T, error) {
 	return shard.RunOnLoop(ctx, host, sched.NoTimeout, func() (T, error) { return callback(), nil })
 }
 

@@ -58,7 +58,7 @@ type bucketFollower struct {
 	runtime       sched.Runtime
 	log           *logstore.Store
 	guard         *ownership.Guard
-	host          *shard.Loop
+	host          *shard.Set
 	partitions    Partitions
 	endpoint      *channel.Endpoint
 	views         *viewStore

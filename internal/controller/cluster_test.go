@@ -123,6 +123,7 @@ func (m *machine) start() {
 	settings.SegmentSize = 256 << 10
 	settings.MemoryCacheSize = 16 << 20
 	settings.DiskCacheSize = 0
+	settings.ShardCount = 1 + int(process.Uint64()%3)
 	settings.SupportedFormatVersion = m.supportedVersion
 	if m.retentionFlag != 0 {
 		settings.Retention, settings.ExplicitFlagNames = m.retentionFlag, []string{"retention"}

@@ -25,7 +25,7 @@ const MinSampleTime = 450 * time.Millisecond
 type localReplicas struct {
 	nodeID     uint64
 	runtime    sched.Runtime
-	host       *shard.Loop
+	host       *shard.Set
 	partitions Partitions
 	measureCPU func() float64
 
@@ -83,7 +83,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 		}
 		bufferFill = a.options.Partitions.GetBufferUsage().Fill
 		disk = a.options.Partitions.GetDiskStatus()
-		latencies = a.options.Host.Connections().GetLatencies()
+		latencies = a.options.Host.GetLatencies()
 		busyTime = a.options.Host.GetBusyTime()
 		return a.local.readReplicas()
 	})
@@ -106,7 +106,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	return nil
 }
 
-// sampleUtilization takes the event loop's utilization if it is above the CPU's, as it is on a node with many cores.
+// sampleUtilization takes the busiest event loop's utilization if it is above the CPU's.
 func (r *localReplicas) sampleUtilization(busyTime time.Duration) {
 	previous, now := r.utilization, r.runtime.Elapsed()
 	if now-previous.time < MinSampleTime {
@@ -151,7 +151,7 @@ func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replicati
 	host := r.host
 	record := clusterMap.GetGroup(group.ID())
 	for _, member := range slices.Concat(group.Membership().Members, record.GetMembership().GetMembers()) {
-		host.Connections().SetAddress(member.NodeId, clusterMap.GetMemberAddress(member))
+		host.SetAddress(member.NodeId, clusterMap.GetMemberAddress(member))
 	}
 	// A map that has not seen the replica's membership may hold a target from before that change.
 	if record == nil || record.Membership.GetIndex() < group.Membership().Index {
@@ -171,7 +171,7 @@ func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replicati
 	if record.IsSplitRequested && group.IsLeading() {
 		r.partitions.RequestSplit(record.FirstHash, record.Depth)
 	}
-	host.GroupSet().ObserveMembership(group.ID(), record.Membership)
+	host.FindLoop(group.ID()).GroupSet().ObserveMembership(group.ID(), record.Membership)
 }
 
 const storeWaitReason = "all replicas have restarted, so the partition needs an answer from the object store"

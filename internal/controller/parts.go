@@ -89,7 +89,8 @@ func (a *Agent) createChannelUsers() {
 	a.leaderEnvironment = &leaderEnvironment{
 		formats: options.Formats, status: a.status,
 		runtime: options.Runtime, logger: options.Logger, metrics: a.metrics, endpoint: a.endpoint,
-		address: options.Address, deadNodeTimeout: options.DeadNodeTimeout, postToLoop: options.Host.Post,
+		address: options.Address, deadNodeTimeout: options.DeadNodeTimeout,
+		postToLoop:   options.Host.FindLoop(GroupID).Post,
 		getClusterID: a.clusterID.Load, loadBucketSettings: a.settingsUploader.bucketSettings.Load, agent: a,
 	}
 }

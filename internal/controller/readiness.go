@@ -39,7 +39,7 @@ func (a *Agent) CheckMembership() error {
 // LocalVoters compares the node's voting replicas with what their groups need.
 type LocalVoters struct {
 	nodeID   uint64
-	host     *shard.Loop
+	host     *shard.Set
 	endpoint *channel.Endpoint
 	views    *viewStore
 }
@@ -96,7 +96,7 @@ func (v *LocalVoters) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64
 			member := group.Leader()
 			isListed := func(node *clustermap.Node) bool { return node.Id == member.NodeId }
 			if member != nil && !slices.ContainsFunc(leaders, isListed) {
-				address := v.host.Connections().GetAddress(member)
+				address := v.host.FindLoop(group.ID()).Connections().GetAddress(member)
 				leaders = append(leaders, &clustermap.Node{Id: member.NodeId, Address: address})
 			}
 		}

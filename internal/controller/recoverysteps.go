@@ -43,7 +43,7 @@ func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, reques
 // recoveryExecutor applies the steps of recover to the node's replicas. It belongs to the agent's task.
 type recoveryExecutor struct {
 	runtime    sched.Runtime
-	host       *shard.Loop
+	host       *shard.Set
 	partitions Partitions
 	endpoint   *channel.Endpoint
 	agent      interface {
@@ -70,7 +70,7 @@ func (r *recoveryExecutor) handleForceGroups(request *message) {
 				HighestTerm: group.HighestTerm, HighestIndex: group.HighestIndex, LostNodeIDs: loss.NodeIds,
 			}
 			if group.FirstHash == GroupID {
-				host.GroupSet().ForceMembership(GroupID, forced)
+				host.FindLoop(GroupID).GroupSet().ForceMembership(GroupID, forced)
 			} else {
 				r.partitions.ForcePartition(group.FirstHash, loss.Generation, forced)
 			}

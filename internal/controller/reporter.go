@@ -161,7 +161,7 @@ func (a *Agent) handleReport(report *controllerpb.NodeReport) {
 	known := a.getMap().GetNode(report.Node.Id)
 	if known != nil && known.Address != report.Node.Address && a.leader == nil {
 		// If all controller members have moved, they reach each other only through their seeds.
-		a.options.Host.Post(func() { a.options.Host.Connections().TryAddress(report.Node.Id, report.Node.Address) })
+		a.options.Host.Post(func() { a.options.Host.TryAddress(report.Node.Id, report.Node.Address) })
 	}
 	reply := a.newReportReply(report)
 	if a.leader != nil {

@@ -20,7 +20,7 @@ import (
 // Upgrader applies the cluster's format version to the node. Its exported methods are safe for concurrent use.
 type Upgrader struct {
 	formats  *clusterformat.Gate
-	host     *shard.Loop
+	host     *shard.Set
 	endpoint *channel.Endpoint
 	agent    interface {
 		getMap() *clustermap.Map

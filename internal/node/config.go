@@ -19,6 +19,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -34,7 +35,7 @@ type Config struct {
 	BootClock bootclock.Clock
 	// HasPendingOverwrites, if set, reports whether FS has yet to overwrite a removed file.
 	HasPendingOverwrites func() bool
-	// LoopSignal, if set, is what the event loop waits on instead of a signal of Runtime.
+	// LoopSignal, if set, is what the first event loop waits on instead of a signal of Runtime.
 	LoopSignal sched.Signal
 
 	// Address is the address at which clients and peers reach the node.
@@ -65,6 +66,8 @@ type Settings struct {
 	// ExplicitFlagNames lists the settings in Values that the operator gave.
 	ExplicitFlagNames []string
 
+	// ShardCount is the number of event loops. 0 selects 1, except in package daemon, which derives it from the cores.
+	ShardCount int
 	// BufferLimit, unless 0, bounds the unflushed bytes of all replicas on the node. So does the disk.
 	BufferLimit int64
 	// ResidentLimit bounds the unflushed bytes whose index is in memory.
@@ -107,7 +110,11 @@ func (s Settings) GetObjectCacheSize() int64 { return s.MemoryCacheSize / 7 * 3 
 
 // Validate checks the settings that the command line exposes, and names their flags.
 func (s Settings) Validate() error {
+	if s.ShardCount > shard.MaxCount {
+		return fmt.Errorf("--shards is %d, but the maximum is %d", s.ShardCount, shard.MaxCount)
+	}
 	return cmp.Or(
+		checkMinimum("--shards", s.ShardCount, 0),
 		checkMinimum("--buffer-limit", cmp.Or(s.BufferLimit, math.MaxInt64), clustersettings.MinBufferLimit),
 		checkMinimum("--memory-cache", s.MemoryCacheSize, 16<<20),
 		checkMinimum("--disk-cache", s.DiskCacheSize, 0),

@@ -54,7 +54,7 @@ func (n *Node) monitorHealth() error {
 		n.trees.SetStoreImpaired(current&peers.FailingStore != 0)
 		n.host.Post(func() {
 			n.host.NodeState().SetHealthFlags(current)
-			if n.host.Connections().CompareHealth()&peers.FailingStore != 0 || n.partitionShard.SuspectsStore() {
+			if n.host.CompareHealth()&peers.FailingStore != 0 || n.partitionShards.SuspectsStore() {
 				n.storeProbe.signal.Notify()
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,29 +49,31 @@ var ErrRetired = errors.New("the node retired its identity")
 
 // Node is a running node.
 type Node struct {
-	config         Config
-	ctx            context.Context
-	cancel         context.CancelFunc
-	tasks          *sched.Group
-	settings       *clustersettings.Current
-	log            *logstore.Store
-	guard          *ownership.Guard
-	verifier       *rollback.Verifier
-	cache          *cache.Cache
-	diskCache      *commitcache.Cache
-	scheduler      *pacing.Scheduler
-	trees          *tree.IndexStore
-	spillTables    *spillindex.TableStore
-	host           *shard.Loop
-	formats        *clusterformat.Gate
-	partitions     *partition.Manager
-	partitionShard *partition.Shard
-	agent          *controller.Agent
-	readiness      readiness
-	erasure        diskErasure
-	reads          *disk.ReadMonitor
-	slowReads      slowReadDetector
-	storeProbe     storeProbe
+	config      Config
+	ctx         context.Context
+	cancel      context.CancelFunc
+	tasks       *sched.Group
+	settings    *clustersettings.Current
+	log         *logstore.Store
+	guard       *ownership.Guard
+	verifier    *rollback.Verifier
+	cache       *cache.Cache
+	diskCache   *commitcache.Cache
+	scheduler   *pacing.Scheduler
+	trees       *tree.IndexStore
+	spillTables *spillindex.TableStore
+	host        *shard.Set
+	// syncListener is host, for the sync tasks, which start before it exists.
+	syncListener    atomic.Pointer[shard.Set]
+	formats         *clusterformat.Gate
+	partitions      *partition.Manager
+	partitionShards *partition.Shards
+	agent           *controller.Agent
+	readiness       readiness
+	erasure         diskErasure
+	reads           *disk.ReadMonitor
+	slowReads       slowReadDetector
+	storeProbe      storeProbe
 	// failure is the first fatal error, and result is the return value of Wait.
 	failure, result *sched.Future[struct{}]
 }
@@ -96,7 +99,7 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.closeStorage())
 	}
 	for _, task := range []func() error{
-		func() error { return n.host.Run(n.ctx, application{n.partitionShard, n.agent}) },
+		func() error { return n.host.Run(n.ctx, n.listApplications()) },
 		func() error { return n.agent.Run(n.ctx) },
 		func() error { n.verifier.Run(n.ctx); return nil },
 		n.maintainDirectory,
@@ -114,18 +117,18 @@ func Start(config Config) (*Node, error) {
 		})
 	}
 	config.Runtime.Go(n.supervise)
-	config.Logger.Info("node started", "node_id", fmt.Sprintf("%016x", n.host.NodeID()), "address", config.Address)
+	config.Logger.Info("node started", "node_id", fmt.Sprintf("%016x", n.host.NodeID()), "address", config.Address,
+		"shard_count", len(n.host.Loops()))
 	return n, nil
 }
 
 func (n *Node) open() (err error) {
 	c := n.config
-	signal := cmp.Or(c.LoopSignal, c.Runtime.NewSignal())
 	n.settings = clustersettings.NewCurrent(c.Values)
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize,
 		CacheSize:     c.MemoryCacheSize / 7 * 3,
-		EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
+		EraseInterval: n.getEraseInterval(), OnSynced: n.notifySynced, OnFailure: n.fail,
 		ArchiveDelay: 2 * c.SpillDelay,
 	}
 	n.log, err = openLog(logOptions)
@@ -147,9 +150,9 @@ func (n *Node) open() (err error) {
 	n.verifier = rollback.NewVerifier(rollback.Options{
 		Runtime: c.Runtime, Log: n.log, Store: store, Logger: c.Logger,
 		GetNodeID: func() uint64 { return n.host.NodeID() }, GetClusterID: func() uint64 { return n.host.ClusterID() },
-		StopNode: func(err error) { n.host.Post(func() { n.host.Fail(err) }) },
+		StopNode: func(err error) { n.host.Fail(err) },
 	})
-	if err := n.openLoop(store, signal); err != nil {
+	if err := n.openShards(store); err != nil {
 		return err
 	}
 	if err := n.openCaches(store); err != nil {
@@ -174,7 +177,7 @@ func (n *Node) open() (err error) {
 	return n.openReplicas(store)
 }
 
-// openReplicas creates what runs on the event loop.
+// openReplicas creates what runs on the event loops.
 func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	c := n.config
 	var storedTables []*spillindex.Table
@@ -197,8 +200,8 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		FragmentSize: c.FragmentSize, Formats: n.formats, PinLimit: c.MemoryCacheSize / 7 * 4,
 	})
-	n.partitionShard = n.partitions.NewShard(n.host, storedTables)
-	partitions := agentPartitions{n.partitions, n.partitions.GetFlushService(), n.partitionShard}
+	n.partitionShards = n.partitions.NewShards(n.host, storedTables)
+	partitions := agentPartitions{n.partitions, n.partitions.GetFlushService(), n.partitionShards}
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, ReadCachedCommits: n.diskCache.ReadForPeer, MeasureCPU: c.MeasureCPU,
 		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: partitions,
@@ -236,20 +239,7 @@ func (n *Node) openCaches(store objstore.Store) (err error) {
 type agentPartitions struct {
 	*partition.Manager
 	*flush.Service
-	*partition.Shard
-}
-
-// application gives the controller's group to the agent, and everything else to the partitions.
-type application struct {
-	*partition.Shard
-	agent *controller.Agent
-}
-
-func (a application) NewStateMachine(group *replication.Group) replication.StateMachine {
-	if group.ID() == controller.GroupID {
-		return a.agent.NewStateMachine(group)
-	}
-	return a.Shard.NewStateMachine(group)
+	*partition.Shards
 }
 
 func (n *Node) fail(err error) { n.failure.Set(struct{}{}, err) }
@@ -282,8 +272,8 @@ func (n *Node) writeFinalPositionRecord() {
 }
 
 func (n *Node) closeStorage() error {
-	if n.partitionShard != nil {
-		n.partitionShard.Close()
+	if n.partitionShards != nil {
+		n.partitionShards.Close()
 	}
 	if n.trees != nil {
 		n.trees.Close()
@@ -299,7 +289,10 @@ func (n *Node) closeStorage() error {
 }
 
 // Backend returns the node's partitions.
-func (n *Node) Backend() backend.Backend { return n.partitionShard }
+func (n *Node) Backend() backend.Backend { return n.partitionShards }
+
+// Partitions is Backend with the methods for the controller.
+func (n *Node) Partitions() *partition.Shards { return n.partitionShards }
 
 // Leaderships returns the partitions that the node leads.
 func (n *Node) Leaderships() *backend.Leaderships { return n.partitions.GetLeaderships() }
@@ -307,8 +300,8 @@ func (n *Node) Leaderships() *backend.Leaderships { return n.partitions.GetLeade
 // Agent returns the node's controller agent.
 func (n *Node) Agent() *controller.Agent { return n.agent }
 
-// Host returns the node's event loop.
-func (n *Node) Host() *shard.Loop { return n.host }
+// Host returns the node's event loops.
+func (n *Node) Host() *shard.Set { return n.host }
 
 // Log returns the node's log.
 func (n *Node) Log() *logstore.Store { return n.log }
@@ -325,7 +318,7 @@ func (n *Node) Stop() error {
 	return n.Wait()
 }
 
-// queryLoop returns the result of query, which runs on the event loop.
+// queryLoop returns the result of query, which runs while all event loops are paused.
 func (n *Node) queryLoop(query func() error) error {
 	_, err := shard.RunOnLoop(n.ctx, n.host, loopTimeout, func() (any, error) { return nil, query() })
 	if errors.Is(err, sched.ErrTimeout) {

@@ -77,7 +77,7 @@ func (n *Node) checkReplicas() error {
 	}
 	return n.queryLoop(func() error {
 		voters := n.agent.LocalVoters()
-		return cmp.Or(voters.CheckReplicas(), n.partitionShard.CheckWritable(voters.ListVotingGroups()))
+		return cmp.Or(voters.CheckReplicas(), n.partitionShards.CheckWritable(voters.ListVotingGroups()))
 	})
 }
 

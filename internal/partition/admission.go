@@ -66,7 +66,7 @@ func (w *writer) admit(write *backend.Write, sessionBytes int64, quorumLevel buf
 		Quorum: quorumLevel,
 	})
 	// The budget's view of the disk is not current. The fragments of a larger write have their own check.
-	if isAdmitted && w.node.Log.AdmitEntries(min(size, int64(w.node.FragmentSize)), true) {
+	if isAdmitted && w.shard.host.AdmitEntries(min(size, int64(w.node.FragmentSize)), true) {
 		return nil
 	}
 	return w.newBufferFullError(retryAfter)

@@ -9,10 +9,10 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/node/buffer"
+	"github.com/qcommit/qcommit/internal/partition/cachefill"
 	"github.com/qcommit/qcommit/internal/partition/flush"
 	"github.com/qcommit/qcommit/internal/partition/read"
 	"github.com/qcommit/qcommit/internal/partition/replica"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -27,8 +27,7 @@ type Manager struct {
 	pageLoader  *read.PageLoader
 	leaderships *backend.Leaderships
 	metrics     *metrics
-	// cacheFillLock is the argument of cachefill.NewScheduler.
-	cacheFillLock *sched.Semaphore
+	cacheFills  *cachefill.Service
 	// previousManifestTimes are those that the previous process has saved.
 	previousManifestTimes []manifestTime
 	hasUnusedFiles        atomic.Bool
@@ -47,7 +46,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 	m := &Manager{
 		node: node, flushes: flush.NewService(node), pageLoader: read.NewPageLoader(options.Runtime),
 		leaderships: backend.NewLeaderships(options.Runtime), metrics: newMetrics(options.Registerer),
-		cacheFillLock:         sched.NewSemaphore(options.Runtime, 1),
+		cacheFills:            cachefill.NewService(options.Runtime),
 		previousManifestTimes: decodeManifestTimes(options.Log.GetMetadata(manifestTimesKey)),
 	}
 	m.hasUnusedFiles.Store(true)

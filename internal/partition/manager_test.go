@@ -27,12 +27,12 @@ func TestManagerCombinesTheReportsOfItsShards(t *testing.T) {
 		Runtime: runtime, Log: log, Registerer: prometheus.NewRegistry(), Settings: &clustersettings.Current{},
 		ResidentLimit: 1 << 20, MemtableSize: 1 << 10,
 	})
-	first := m.NewShard(new(shard.Loop), nil)
+	first := m.newShard(new(shard.Loop), nil)
 	m.setSummary(first.index, 0, summary{needsBandwidth: true, lacksTree: true})
 	var loops sync.WaitGroup
 	for range 3 {
 		loops.Go(func() {
-			added := m.NewShard(new(shard.Loop), nil)
+			added := m.newShard(new(shard.Loop), nil)
 			for now := range time.Duration(100) {
 				m.updateBudget(added.index, now, 0.25)
 				m.setSummary(added.index, now, summary{})

@@ -124,8 +124,8 @@ func (p *partition) createSkippedHalves(depth uint32) {
 	}
 }
 
-// MaySplit implements replication.StateMachine. A group's ID is its first hash.
-func (p *partition) MaySplit(childID uint64) bool { return p.state.ContainsHash(childID) }
+// GetLastChildID implements replication.StateMachine. A group's ID is its first hash.
+func (p *partition) GetLastChildID() uint64 { return p.state.Manifest.GetLastHash() }
 
 // MayApply implements replication.StateMachine. A replay can outrun the spills.
 func (p *partition) MayApply() bool {

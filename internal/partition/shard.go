@@ -27,7 +27,9 @@ import (
 // Shard holds the partitions of one event loop. It implements backend.Backend, which any task may call. Its other
 // methods run on the event loop unless they say otherwise.
 type Shard struct {
-	manager     *Manager
+	manager *Manager
+	// siblings includes this Shard.
+	siblings    *Shards
 	node        *replica.Node
 	host        *shard.Loop
 	index       int
@@ -47,8 +49,7 @@ type Shard struct {
 	appliedRecords session.RecordBatch
 }
 
-// NewShard returns a Shard for the event loop of host. It deletes those of tables that none of its replicas adopts.
-func (m *Manager) NewShard(host *shard.Loop, tables []*spillindex.Table) *Shard {
+func (m *Manager) newShard(host *shard.Loop, tables []*spillindex.Table) *Shard {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s := &Shard{manager: m, node: m.node, host: host, index: len(m.summaries)}
@@ -57,7 +58,7 @@ func (m *Manager) NewShard(host *shard.Loop, tables []*spillindex.Table) *Shard 
 	s.spiller = spill.NewSpiller(m.node, host, iterateParts(s, func(p *partition) *replica.State { return p.state }),
 		tables)
 	s.cache = cachefill.NewScheduler(m.node, host,
-		iterateParts(s, func(p *partition) *cachefill.Replica { return p.cache }), m.cacheFillLock)
+		iterateParts(s, func(p *partition) *cachefill.Replica { return p.cache }), m.cacheFills)
 	m.summaries = append(m.summaries, summary{lacksTree: true})
 	m.ledShares, m.manifestTimes = append(m.ledShares, 0), append(m.manifestTimes, nil)
 	return s
@@ -79,8 +80,23 @@ func (s *Shard) IterateFlushes(yield func(*flush.Replica) bool) {
 	iterateParts(s, func(p *partition) *flush.Replica { return p.flushes })(yield)
 }
 
-// Close closes the spilled tables after the event loop has ended.
-func (s *Shard) Close() { s.spiller.Close() }
+// IterateNodeFlushes implements flush.Shard.
+func (s *Shard) IterateNodeFlushes(yield func(*flush.Replica) bool) {
+	for _, sibling := range s.siblings.shards {
+		for r := range sibling.IterateFlushes {
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// PostToShards implements flush.Shard.
+func (s *Shard) PostToShards(callback func(flush.Shard)) {
+	for _, sibling := range s.siblings.shards {
+		sibling.host.Post(func() { callback(sibling) })
+	}
+}
 
 // NewStateMachine returns the state machine of a partition's group.
 func (s *Shard) NewStateMachine(group *replication.Group) replication.StateMachine {
@@ -115,7 +131,7 @@ func (s *Shard) updateBudget() {
 	s.manager.updateBudget(s.index, s.host.Now(), ledShare)
 }
 
-// findPartition returns nil if the node has no replica for hash.
+// findPartition returns nil if the shard has no replica for hash.
 func (s *Shard) findPartition(hash uint64) *partition {
 	index := sort.Search(len(s.partitions), func(index int) bool { return s.partitions[index].state.Group.ID() > hash })
 	if index == 0 || !s.partitions[index-1].state.ContainsHash(hash) {

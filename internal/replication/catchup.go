@@ -104,7 +104,7 @@ func (t *followerTracker) reserveFollowerSpace(p *peers.Peer, size int) bool {
 	if bufferLimit == 0 {
 		return true
 	}
-	return p.CatchUpWindow.ReserveSpace(t.host.Now(), p.BufferLevel.Fill, float64(size)/float64(bufferLimit))
+	return p.Contact.CatchUpWindow.ReserveSpace(t.host.Now(), p.BufferLevel.Fill, float64(size)/float64(bufferLimit))
 }
 
 // updatePacedFollowers runs on each tick. hasQuorum says that the current followers suffice. No quorum

@@ -65,7 +65,7 @@ func newFixture(t *testing.T, replicaID uint64) *fixture {
 func (f *fixture) addMember(id uint64) *rpb.Member {
 	member := &rpb.Member{ReplicaId: id, NodeId: id}
 	f.membership.Members = append(f.membership.Members, member)
-	f.peers[id] = &peers.Peer{NodeID: id, IsConnected: true, LiveUntil: math.MaxInt64}
+	f.peers[id] = &peers.Peer{Contact: &peers.Contact{}, NodeID: id, IsConnected: true, LiveUntil: math.MaxInt64}
 	return member
 }
 

@@ -81,7 +81,7 @@ func (g *Group) mayStoreMessage(message *raftpb.Message) bool {
 	}
 	// Elections and the flushes of other groups need the reserve, so it takes no entries that more must follow.
 	reachesCommitIndex := message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit()
-	return g.options.Log.AdmitEntries(size, reachesCommitIndex || g.machine.GetBufferLimit() == 0)
+	return g.host.AdmitEntries(size, reachesCommitIndex || g.machine.GetBufferLimit() == 0)
 }
 
 // inspectFullVoters returns the nodes of the full voters that lack the end of a leader's log, unless the other voters

@@ -67,7 +67,7 @@ type Group struct {
 func (s *GroupSet) CreateGroup(id uint64, members []*rpb.Member, state []byte) error {
 	membership := &rpb.Membership{Index: bootstrapIndex, Members: members}
 	self := findMemberByNode(membership, s.host.NodeID())
-	if self == nil || s.groups[id] != nil {
+	if self == nil || !s.claimGroup(id) {
 		return fmt.Errorf("create group %016x: node %016x is not a member or already has a replica",
 			id, s.host.NodeID())
 	}
@@ -167,6 +167,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) error {
 		firstEntries: checkpoint.UnverifiedQuorumStarts, appliedTerm: snapshot.GetMetadata().GetTerm(),
 	}
 	g.splits = splits{entries: checkpoint.Splits}
+	defer g.set.publishLastChildID(g)
 	return g.machine.Restore(g.checkpointIndex, checkpoint.State)
 }
 
@@ -186,6 +187,7 @@ func (g *Group) remove() {
 	g.close()
 	g.log.Delete()
 	g.set.setGroup(g.id, nil)
+	g.options.Table.releaseGroup(g.id)
 }
 
 // ID returns the group's ID.

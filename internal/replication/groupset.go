@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -26,7 +24,10 @@ type Options struct {
 	// IsFirstBoot is true if the node has created its identity in this boot.
 	IsFirstBoot bool
 	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	Metrics     *Metrics
+	// Table is shared by all shards of the node, of which this one has ShardIndex.
+	Table      *ShardTable
+	ShardIndex int
 }
 
 // GroupSet holds the replicas of one event loop. It creates them, and passes them the loop's events.
@@ -34,25 +35,28 @@ type GroupSet struct {
 	host        Host
 	options     Options
 	application Application
-	metrics     *metrics
+	metrics     *Metrics
 
 	groups       map[uint64]*Group
 	sortedGroups []*Group
 	awakeGroups  []*Group
-	// isDegraded and hasLeaderlessGroup describe the last tick.
-	isDegraded, hasLeaderlessGroup bool
+	// isDegraded and counts describe the last tick.
+	isDegraded bool
+	counts     replicaCounts
 }
 
 // NewGroupSet returns a set that is empty until LoadGroups.
 func NewGroupSet(host Host, options Options) *GroupSet {
-	return &GroupSet{host: host, options: options, metrics: newMetrics(options.Registerer), groups: map[uint64]*Group{}}
+	return &GroupSet{host: host, options: options, metrics: options.Metrics, groups: map[uint64]*Group{}}
 }
 
-// LoadGroups starts a replica and its rejoin check for each of logs.
+// LoadGroups starts a replica and its rejoin check for each of logs that Options.Table assigns to this shard.
 func (s *GroupSet) LoadGroups(application Application, logs []*logstore.Group) {
 	s.application = application
 	for _, log := range logs {
-		s.loadGroup(log).rejoinCheck.start(false)
+		if s.options.Table.FindShardOfGroup(log.ID()) == s.options.ShardIndex {
+			s.loadGroup(log).rejoinCheck.start(false)
+		}
 	}
 }
 
@@ -63,11 +67,16 @@ func (s *GroupSet) Close() {
 	}
 }
 
-// GetGroup returns nil if the node has no replica of the group.
+// GetGroup returns nil if this shard has no replica of the group.
 func (s *GroupSet) GetGroup(id uint64) *Group { return s.groups[id] }
 
 // Groups returns the local replicas sorted by group ID. The slice is never modified.
 func (s *GroupSet) Groups() []*Group { return s.sortedGroups }
+
+// claimGroup precedes the creation of a replica. It returns false if any shard has one.
+func (s *GroupSet) claimGroup(id uint64) bool {
+	return s.groups[id] == nil && s.options.Table.claimGroup(id, s.options.ShardIndex)
+}
 
 func (s *GroupSet) setGroup(id uint64, group *Group) {
 	groups := slices.DeleteFunc(slices.Clone(s.sortedGroups), func(other *Group) bool { return other.id == id })
@@ -130,21 +139,18 @@ func (s *GroupSet) Tick() {
 			leaderlessCount++
 		}
 	}
-	s.metrics.replicas.Set(float64(len(s.sortedGroups)))
-	s.metrics.leaders.Set(float64(leaderCount))
-	s.metrics.leaderless.Set(float64(leaderlessCount))
-	s.hasLeaderlessGroup = leaderlessCount > 0
+	counts := replicaCounts{len(s.sortedGroups), leaderCount, leaderlessCount}
+	s.metrics.replaceCounts(s.counts, counts)
+	s.counts = counts
+	if s.isDegraded || leaderlessCount > 0 {
+		s.options.Verifier.RequestWrite()
+	}
 }
 
 // IsDegraded reports whether a leader had a lagging voter at the last Tick.
 func (s *GroupSet) IsDegraded() bool { return s.isDegraded }
 
-// NotifyVerifier passes the results of the last Tick to Options.Verifier.
-func (s *GroupSet) NotifyVerifier() {
-	if !slices.ContainsFunc(s.sortedGroups, func(g *Group) bool { return g.rejoinCheck.NeedsReports() }) {
-		s.options.Verifier.NoteCaughtUp()
-	}
-	if s.isDegraded || s.hasLeaderlessGroup {
-		s.options.Verifier.RequestWrite()
-	}
+// NeedsReports reports whether any replica needs the reports of its rejoin check.
+func (s *GroupSet) NeedsReports() bool {
+	return slices.ContainsFunc(s.sortedGroups, func(g *Group) bool { return g.rejoinCheck.NeedsReports() })
 }

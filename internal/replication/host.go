@@ -21,6 +21,8 @@ type Host interface {
 	nodeView
 	// AfterSync runs callback once every earlier change to the log is durable.
 	AfterSync(callback func())
+	// AdmitEntries is that of logstore.EntryAdmission.
+	AdmitEntries(size int64, mayUseReserve bool) bool
 	// SampleSyncIfDue is called after entries are appended to the log.
 	SampleSyncIfDue()
 	// Fail stops the node, after which Err is not nil.

@@ -5,14 +5,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-type metrics struct {
+// Metrics are the sums over all shards of a node.
+type Metrics struct {
 	replicas, leaders, leaderless prometheus.Gauge
 	electionsWon, snapshots       prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+// NewMetrics registers the metrics of replication.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	factory := promauto.With(registerer)
-	return &metrics{
+	return &Metrics{
 		replicas: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "qcommit_replicas", Help: "Raft groups with a replica on this node.",
 		}),
@@ -29,4 +31,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "qcommit_snapshots_installed_total", Help: "Raft snapshots received and installed.",
 		}),
 	}
+}
+
+// replicaCounts is one shard's part of the gauges.
+type replicaCounts struct{ replicas, leaders, leaderless int }
+
+func (m *Metrics) replaceCounts(previous, current replicaCounts) {
+	m.replicas.Add(float64(current.replicas - previous.replicas))
+	m.leaders.Add(float64(current.leaders - previous.leaders))
+	m.leaderless.Add(float64(current.leaderless - previous.leaderless))
 }

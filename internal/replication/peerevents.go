@@ -45,7 +45,7 @@ func (s *GroupSet) handleRaftMessage(p *peers.Peer, message *rpb.RaftMessage) {
 		group.tryRemove(message.LearnerMembershipIndex) {
 		group = nil
 	}
-	if group == nil && message.LearnerMembershipIndex != 0 {
+	if group == nil && message.LearnerMembershipIndex != 0 && s.claimGroup(message.GroupId) {
 		group = s.createEmptyReplica(message.GroupId, message.To, message.LearnerMembershipIndex, false)
 	}
 	if group == nil || group.replicaID != message.To {

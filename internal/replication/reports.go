@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -71,11 +70,15 @@ func (g *Group) query(p *peers.Peer) {
 
 func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
 	g := s.groups[groupID]
+	hasReplica, maySplit := s.options.Table.inspectGroup(groupID)
+	if g == nil && hasReplica {
+		return // Another shard has created the replica since the frame was dispatched. It gets the repetition.
+	}
 	if g != nil && !g.excluder.mayReportTo(p) {
 		return // The peer repeats its query.
 	}
 	report := &rpb.ReplicaReport{
-		GroupId: groupID, Round: &round, ObservedPositions: slices.Clone(p.Positions),
+		GroupId: groupID, Round: &round, ObservedPositions: p.Contact.ListPositions(),
 		HasCheckedBucket: s.options.Verifier.GetState(s.host.Now()).isCurrent(),
 	}
 	if g != nil {
@@ -88,7 +91,7 @@ func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
 		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
-		report.MaySplit = s.maySplit(groupID)
+		report.MaySplit = maySplit
 	}
 	frame := s.host.GetFrame(p, true)
 	frame.Reports = append(frame.Reports, report)

@@ -48,9 +48,9 @@ func (s *splits) recordSplit(log *logstore.Group, index uint64) error {
 	return err
 }
 
-// maySplit reports whether a local replica can still create the group childID.
-func (s *GroupSet) maySplit(childID uint64) bool {
-	return slices.ContainsFunc(s.sortedGroups, func(g *Group) bool { return g.machine.MaySplit(childID) })
+// publishLastChildID follows each change of the replica's range, and the creation of the groups that left it.
+func (s *GroupSet) publishLastChildID(g *Group) {
+	s.options.Table.setLastChildID(g.id, g.machine.GetLastChildID())
 }
 
 // PrepareSplit returns nil once the entries for a Split with these indexes are in memory, and
@@ -73,8 +73,9 @@ func (g *Group) PrepareSplit(startIndex, index uint64) error {
 
 // Split creates the group childID from a copy of this replica's log up to index, the entry being
 // applied. The child has the given members and replays that log from state at startIndex, which are
-// valid arguments for Checkpoint. PrepareSplit must have returned nil.
+// valid arguments for Checkpoint. PrepareSplit must have returned nil. The child starts on this replica's shard.
 func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex uint64, state []byte) {
+	defer g.set.publishLastChildID(g)
 	membership := &rpb.Membership{Index: index, Members: members}
 	g.failOnError(g.splits.recordSplit(g.log, index))
 	if index <= g.metadata.SplitIndex {
@@ -82,7 +83,7 @@ func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex u
 	}
 	entries := g.logLoader.splitEntries
 	g.logLoader.splitEntries = nil
-	if findMember(membership, g.replicaID) != nil && g.set.groups[childID] == nil {
+	if findMember(membership, g.replicaID) != nil && g.set.claimGroup(childID) {
 		startTerm, err := g.log.Term(startIndex)
 		if err != nil {
 			g.failOnError(err)
@@ -119,7 +120,7 @@ func (g *Group) SplitEmpty(childID, index uint64) {
 	if g.metadata.LastChildId != 0 && childID >= g.metadata.LastChildId {
 		return
 	}
-	if g.set.groups[childID] == nil {
+	if g.set.claimGroup(childID) {
 		g.set.createEmptyReplica(childID, g.replicaID, index, !g.rejoinCheck.MayPredateBoot(index))
 	}
 	g.metadata.LastChildId = childID

@@ -13,8 +13,9 @@ type StateMachine interface {
 	Process()
 	// IsReady reports whether the replica could serve as leader.
 	IsReady() bool
-	// MaySplit reports whether an entry that is not applied yet can create the group childID.
-	MaySplit(childID uint64) bool
+	// GetLastChildID returns 0, or the highest ID of a group that an unapplied entry can create. Such IDs exceed that
+	// of this group. It changes only in Restore, and before a call of Group.Split.
+	GetLastChildID() uint64
 	Close()
 
 	EntryBuffer
@@ -47,7 +48,7 @@ type StateLoader interface {
 type SmallState struct{}
 
 func (SmallState) IsDrained() bool             { return false }
-func (SmallState) MaySplit(uint64) bool        { return false }
+func (SmallState) GetLastChildID() uint64      { return 0 }
 func (SmallState) MayApply() bool              { return true }
 func (SmallState) GetBufferLimit() int64       { return 0 }
 func (SmallState) IsLoading() bool             { return false }

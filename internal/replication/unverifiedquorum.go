@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node/peers"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
@@ -98,14 +99,13 @@ func listLeaderEntries(message *raftpb.Message) []*rpb.EntryPosition {
 	return positions
 }
 
-// ClassifyFailure adds ErrDivergedLog if an old disk has served in an unverified quorum,
-// or else ErrUnflushedWrites.
-func (s *GroupSet) ClassifyFailure(err error) error {
-	if s.options.NodeState.HasUnverifiedQuorumStart() && errors.Is(err, ErrOldDisk) {
+// ClassifyFailure adds ErrDivergedLog if an old disk has served in an unverified quorum, or else ErrUnflushedWrites if
+// the node is revoked and any of its replicas hasUnflushedWrites.
+func ClassifyFailure(err error, state *peers.NodeState, hasUnflushedWrites func() bool) error {
+	if state.HasUnverifiedQuorumStart() && errors.Is(err, ErrOldDisk) {
 		return fmt.Errorf("%w: %w", ErrDivergedLog, err)
 	}
-	writer, hasBuffer := s.application.(interface{ HasUnflushedWrites() bool })
-	if errors.Is(err, ErrRevoked) && hasBuffer && writer.HasUnflushedWrites() {
+	if errors.Is(err, ErrRevoked) && hasUnflushedWrites() {
 		return fmt.Errorf("%w: %w", ErrUnflushedWrites, err)
 	}
 	return err

@@ -28,7 +28,7 @@ type Connections struct {
 func (c *Connections) getPeer(nodeID uint64, address string) *peers.Peer {
 	p := c.peers[nodeID]
 	if p == nil {
-		p = peers.NewPeer(nodeID, address, c.loop.GenerateID(), c.loop.now)
+		p = c.loop.set.contacts.NewPeer(nodeID, address, c.loop.now)
 		c.peers[nodeID] = p
 		c.sortedPeers = append(c.sortedPeers, p)
 	}
@@ -43,17 +43,15 @@ func (c *Connections) GetMemberPeer(member *rpb.Member) *peers.Peer {
 	return c.getPeer(member.NodeId, member.Address)
 }
 
-// SetAddress updates the address of a peer from which no frames arrive.
-func (c *Connections) SetAddress(nodeID uint64, address string) {
+func (c *Connections) setAddress(nodeID uint64, address string) {
 	if p := c.peers[nodeID]; p != nil {
 		p.SuggestAddress(c.loop.now, address)
 	}
 }
 
-// TryAddress is SetAddress followed by a frame, from which the peer learns this node's address.
-func (c *Connections) TryAddress(nodeID uint64, address string) {
+func (c *Connections) tryAddress(nodeID uint64, address string) {
 	if p := c.peers[nodeID]; p != nil && !p.IsLive(c.loop.now) {
-		c.SetAddress(nodeID, address)
+		c.setAddress(nodeID, address)
 		// The frame leaves now, because a later SetAddress in this iteration would redirect it.
 		c.GetFrame(p, false)
 		c.sendFrame(p)
@@ -80,9 +78,7 @@ func (c *Connections) IsNodeRemoved(nodeID uint64) bool {
 	return c.options.NodeState.IsNodeRemoved(nodeID)
 }
 
-// CompareHealth compares the health flags of this node with those of the peers in contact, and returns the union of
-// the latter. The node calls it periodically.
-func (c *Connections) CompareHealth() (ofPeers peers.HealthFlags) {
+func (c *Connections) compareHealth() (ofPeers peers.HealthFlags) {
 	for _, p := range c.sortedPeers {
 		if !p.IsLive(c.loop.now) {
 			p.Health = peers.Health{}
@@ -124,6 +120,7 @@ func (c *Connections) removePeerIfExpired(p *peers.Peer) bool {
 		return false
 	}
 	delete(c.peers, p.NodeID)
+	c.loop.set.contacts.RemovePeer(p, c.loop.now)
 	c.loop.groups.ForgetPeer(p)
 	return true
 }

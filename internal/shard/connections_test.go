@@ -33,18 +33,31 @@ func newConnections(t *testing.T) *Connections {
 	if err != nil {
 		t.Fatal(err)
 	}
-	loop := NewLoop(Options{
+	loop := NewSet(Options{
 		Runtime: runtime, Log: log, Identity: loaded, NodeState: &peers.NodeState{}, Formats: formats, Logger: logger,
-		Signal: runtime.NewSignal(),
-	})
+		Signals: []sched.Signal{runtime.NewSignal()},
+	}).loops[0]
 	loop.application = emptyApplication{}
 	loop.groups.LoadGroups(loop.application, nil)
 	return loop.Connections()
 }
 
+// receiveFrame passes frame through the dispatcher, and lets the loop of c handle it.
+func receiveFrame(t *testing.T, c *Connections, frame *rpb.Frame) {
+	data, err := frame.MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	(&dispatcher{set: c.loop.set}).HandleMessage(data)
+	for _, queue := range c.loop.inbox.takeBatch() {
+		queue.handleNextValue()
+	}
+}
+
 type emptyMachine struct{ replication.StateMachine }
 
 func (emptyMachine) Restore(uint64, []byte) error { return nil }
+func (emptyMachine) GetLastChildID() uint64       { return 0 }
 func (emptyMachine) SkipReplay() (uint64, error)  { return 0, nil }
 
 func (emptyApplication) NewStateMachine(*replication.Group) replication.StateMachine {
@@ -71,15 +84,15 @@ func TestAddressInFramesOverridesOutdatedMap(t *testing.T) {
 	c := newConnections(t)
 	p := c.getPeer(2, "old")
 	for range 2 {
-		c.handleFrame(&rpb.Frame{
+		receiveFrame(t, c, &rpb.Frame{
 			ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: c.loop.NodeID(), FromAddress: "new",
 			Position: &rpb.Position{BootId: 7}, FormatVersionLimit: 5,
 		})
-		if c.SetAddress(2, "old"); p.Address != "new" {
+		if c.setAddress(2, "old"); p.Address != "new" {
 			t.Fatalf("the address is %q during the nonce exchange, expected that of the frame", p.Address)
 		}
 		c.loop.now += time.Minute
-		if c.SetAddress(2, "old"); p.Address != "old" {
+		if c.setAddress(2, "old"); p.Address != "old" {
 			t.Fatalf("the address of a silent peer is %q, expected that of the map", p.Address)
 		}
 	}
@@ -91,7 +104,7 @@ func TestFrameOfUnsupportedReleaseIsRefused(t *testing.T) {
 		for limit := range uint32(8) {
 			c := newConnections(t)
 			c.options.Formats.RaiseVersions(0, active)
-			c.handleFrame(&rpb.Frame{
+			receiveFrame(t, c, &rpb.Frame{
 				ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: c.loop.NodeID(), FormatVersionLimit: limit,
 				Position: &rpb.Position{BootId: 7},
 			})
@@ -118,7 +131,7 @@ func (emptyApplication) GetBufferUsage() buffer.Usage { return buffer.Usage{} }
 func TestLargestSnapshotsOfSeveralGroupsFitTheTransport(t *testing.T) {
 	c, network := newConnections(t), &frameSizeRecorder{}
 	c.options.Network = network
-	recipient, data := &peers.Peer{}, make([]byte, replication.MaxStateSize)
+	recipient, data := &peers.Peer{Contact: &peers.Contact{}}, make([]byte, replication.MaxStateSize)
 	entry := data[:replication.FrameEntryLimit-1]
 	for range 10 {
 		c.EnqueueMessage(recipient, &rpb.RaftMessage{Entries: []*rpb.Entry{{Data: entry}}}, true)

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"log/slog"
-	"slices"
-
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
@@ -80,55 +77,32 @@ func (c *Connections) getPosition() *rpb.Position {
 	return &rpb.Position{BootId: c.options.Log.BootID(), Sequence: c.options.Log.SyncedSequence()}
 }
 
-// frameHandler decodes frames outside the event loop.
-type frameHandler struct {
-	logger      *slog.Logger
-	frames      *Queue[*rpb.Frame]
-	disconnects *Queue[string]
-}
-
-func (f frameHandler) HandleMessage(data []byte) {
-	frame := &rpb.Frame{}
-	if err := frame.UnmarshalVTUnsafe(data); err != nil {
-		f.logger.Warn("dropped an undecodable frame", "error", err)
-		return
-	}
-	f.frames.Push(frame)
-}
-
-func (f frameHandler) HandleDisconnect(address string) { f.disconnects.Push(address) }
-
-func (c *Connections) handleFrame(frame *rpb.Frame) {
-	if frame.ProtocolVersion != protocolVersion || frame.ClusterId != c.loop.ClusterID() || frame.Position == nil ||
-		c.IsNodeRemoved(frame.FromNodeId) {
-		return
-	}
-	if frame.ToNodeId != c.loop.NodeID() {
-		if slices.Contains(c.options.RetiredNodeIDs, frame.ToNodeId) {
-			c.GetFrame(c.getPeer(frame.FromNodeId, frame.FromAddress), true) // The sender may wait for that identity.
-		}
-		return
-	}
-	if c.options.Formats.AdmitPeer(frame.FromAddress, getAnnouncedVersion(frame)) != nil {
-		return // The sender never gets its nonce echoed, so it also ignores the content of this node's frames.
+func (c *Connections) handleFrame(received receivedFrame) {
+	frame, now := received.header, c.loop.now
+	if c.IsNodeRemoved(frame.FromNodeId) {
+		return // The removal has followed the admission.
 	}
 	p := c.getPeer(frame.FromNodeId, frame.FromAddress)
-	if !p.AdmitBoot(c.loop.now, frame, c.loop.GenerateID) {
-		return
+	if received.content == nil {
+		now = max(received.arrivedAt, p.Keepalives.LastReceive)
 	}
-	needsResponse, isEchoed := p.ExchangeNonces(frame)
-	if needsResponse {
+	p.RecordAdmission(now, frame, received.admission)
+	if received.admission.NeedsResponse && c.loop.IsFirst() {
 		c.GetFrame(p, true)
 	}
-	if !isEchoed {
+	if !received.admission.IsEchoed {
 		return
 	}
 	p.RetiredNodeIDs = frame.RetiredNodeIds
 	previousLevel := p.BufferLevel
-	p.RecordFrame(c.loop.now, frame, c.loop.IsIdle())
+	p.RecordFrame(now, frame, c.loop.IsIdle())
 	c.loop.groups.HandleLevelChange(previousLevel, p.BufferLevel)
+	if received.content == nil {
+		return
+	}
+	p.RoundTrips.RecordProbes(now, frame)
 	if frame.IsDegraded {
 		c.options.Verifier.RequestWrite()
 	}
-	c.loop.groups.HandleFrame(p, frame)
+	c.loop.groups.HandleFrame(p, received.content)
 }

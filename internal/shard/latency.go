@@ -32,8 +32,8 @@ func (c *Connections) SampleSyncIfDue() {
 	c.loop.AfterSync(func() { c.latencies.syncs.AddSample(c.loop.now, c.loop.now-start) })
 }
 
-// GetLatencies returns the latencies of the last seconds.
-func (c *Connections) GetLatencies() peers.Latencies {
+// getLatencies returns the latencies of the last seconds.
+func (c *Connections) getLatencies() peers.Latencies {
 	latencies := peers.Latencies{
 		LoopDelay: c.latencies.loopDelays.GetSummary(c.loop.now), Sync: c.latencies.syncs.GetSummary(c.loop.now),
 	}

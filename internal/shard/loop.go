@@ -1,24 +1,20 @@
-// Package shard runs one event loop with its queues, its Raft groups and its connections to peers.
+// Package shard runs a node's event loops. Each has its own queues and Raft groups, and all share the log and the
+// connections to peers.
 //
-// Each iteration of the loop consumes every waiting event, lets the state machines propose, and then
+// Each iteration of a loop consumes every waiting event, lets the state machines propose, and then
 // produces at most one frame per peer and one submission to the log. Batches therefore grow with the
 // load, without a timer.
 //
-// All methods run on the event loop unless their comment says otherwise. journal/shards.md lists what a node
-// needs to run several loops.
+// The methods of a Loop run on it unless their comment says otherwise. journal/shards.md explains the design.
 package shard
 
 import (
 	"context"
-	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/qcommit/qcommit/internal/api/clusterformat"
-	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/node/identity"
 	"github.com/qcommit/qcommit/internal/node/peers"
@@ -33,31 +29,11 @@ import (
 type Application interface {
 	replication.Application
 	GetBufferUsage() buffer.Usage
+	// HasUnflushedWrites reports whether a log may hold a write that is not in the bucket.
+	HasUnflushedWrites() bool
 	// StartIteration and FinishIteration run before and after the groups in each iteration.
 	StartIteration()
 	FinishIteration()
-}
-
-// Options configure a Loop.
-type Options struct {
-	// These are node-wide, and safe for concurrent use.
-	Runtime    sched.Runtime
-	Log        *logstore.Store
-	Identity   *identity.Identity
-	NodeState  *peers.NodeState
-	Scheduler  *pacing.Scheduler
-	Formats    *clusterformat.Gate
-	Verifier   replication.DiskVerifier
-	Tombstones replication.Tombstones
-	// RetiredNodeIDs is the value of Frame.RetiredNodeIds.
-	RetiredNodeIDs []uint64
-	Logger         *slog.Logger
-
-	// These belong to one loop.
-	Network    transport.Network
-	Registerer prometheus.Registerer
-	// Signal wakes the event loop. The log's OnSynced callback must notify it.
-	Signal sched.Signal
 }
 
 // syncWaiter is a callback that runs once the log has synced sequence.
@@ -68,24 +44,35 @@ type syncWaiter struct {
 
 // Loop is the event loop of a shard.
 type Loop struct {
-	options     Options
-	application Application
-	groups      *replication.GroupSet
-	connections Connections
-	inbox       inbox
-	callbacks   *Queue[func()]
-	isIdle      atomic.Bool
+	set     *Set
+	options *Options
+	index   int
+	signal  sched.Signal
+	// iterationLock is held during each iteration, and by Set.Post.
+	iterationLock *sched.Semaphore
+	admission     *logstore.EntryAdmission
+	application   Application
+	groups        *replication.GroupSet
+	connections   Connections
+	inbox         inbox
+	callbacks     *Queue[func()]
+	frames        *Queue[receivedFrame]
+	disconnects   *Queue[string]
+	isIdle        atomic.Bool
+	// isCaughtUp is true if no replica needed the reports of its rejoin check at the last tick.
+	isCaughtUp atomic.Bool
+	// awaitedSequence is that of the first of syncWaiters, or math.MaxUint64.
+	awaitedSequence atomic.Uint64
 
 	now            time.Duration
 	nextTick       time.Duration
-	lastActivity   time.Duration
 	activitySignal sched.Signal
-	busyTime       time.Duration
-	syncWaiters    []syncWaiter
+	// busyTime is the duration of the iterations since Set.GetBusyTime.
+	busyTime    time.Duration
+	syncWaiters []syncWaiter
 	// submittedCount is the length of the prefix of syncWaiters that has a sequence.
 	submittedCount int
 	isStalled      bool
-	err            error
 }
 
 // groupHost implements replication.Host.
@@ -94,19 +81,29 @@ type groupHost struct {
 	*Connections
 }
 
-// NewLoop returns a loop that accepts events, and handles them once Run is called.
-func NewLoop(options Options) *Loop {
-	l := &Loop{options: options}
+func newLoop(set *Set, index int) *Loop {
+	options := &set.options
+	l := &Loop{
+		set: set, options: options, index: index, signal: options.Signals[index],
+		iterationLock: sched.NewSemaphore(options.Runtime, 1), admission: options.Log.NewEntryAdmission(),
+	}
+	l.connections = Connections{loop: l, options: options, peers: map[uint64]*peers.Peer{}}
 	l.callbacks = NewQueue(l, func(callback func()) { callback() })
-	l.connections = Connections{loop: l, options: &l.options, peers: map[uint64]*peers.Peer{}}
+	l.frames, l.disconnects = NewQueue(l, l.connections.handleFrame), NewQueue(l, l.connections.handleDisconnect)
 	l.groups = replication.NewGroupSet(&groupHost{l, &l.connections}, replication.Options{
 		Clock: options.Runtime, Log: options.Log, NodeState: options.NodeState, Formats: options.Formats,
 		Verifier: options.Verifier, Tombstones: options.Tombstones,
 		Address: options.Identity.Address(), IsFirstBoot: options.Identity.IsFirstBoot(),
-		Logger: options.Logger, Registerer: options.Registerer,
+		Logger: options.Logger, Metrics: set.metrics, Table: set.table, ShardIndex: index,
 	})
 	return l
 }
+
+// Set returns all shards of the node. Any task may call it.
+func (l *Loop) Set() *Set { return l.set }
+
+// IsFirst is true for the one loop that does the periodic work of the node. Any task may call it.
+func (l *Loop) IsFirst() bool { return l.index == 0 }
 
 // Identity returns the identity of the node. Any task may call it.
 func (l *Loop) Identity() *identity.Identity { return l.options.Identity }
@@ -147,12 +144,27 @@ func (l *Loop) DrawDelay(base time.Duration) time.Duration {
 // own Queue.
 func (l *Loop) Post(callback func()) { l.callbacks.Push(callback) }
 
-// RunOnLoop returns the result of call, which runs on the event loop of l. Any other task may use it. If ctx
+func (l *Loop) getRuntime() sched.Runtime { return l.options.Runtime }
+
+// Executor is a Loop or a Set.
+type Executor interface {
+	Post(callback func())
+	getRuntime() sched.Runtime
+}
+
+// RunOnLoop returns the result of call, which runs as a callback of executor. Any other task may use it. If ctx
 // or timeout ends the wait, call can still run later.
-func RunOnLoop[T any](ctx context.Context, l *Loop, timeout time.Duration, call func() (T, error)) (T, error) {
-	result := sched.NewFuture[T](l.options.Runtime)
-	l.Post(func() { result.Set(call()) })
+func RunOnLoop[T any](
+	ctx context.Context, executor Executor, timeout time.Duration, call func() (T, error),
+) (T, error) {
+	result := sched.NewFuture[T](executor.getRuntime())
+	executor.Post(func() { result.Set(call()) })
 	return result.Wait(ctx, timeout)
+}
+
+// AdmitEntries is that of logstore.EntryAdmission, for entries that this iteration appends.
+func (l *Loop) AdmitEntries(size int64, mayUseReserve bool) bool {
+	return l.admission.AdmitEntries(size, mayUseReserve)
 }
 
 // AfterSync runs callback on the event loop once every earlier change to the log is durable.
@@ -163,27 +175,14 @@ func (l *Loop) AfterSync(callback func()) {
 // Now returns the monotonic time at the start of this iteration.
 func (l *Loop) Now() time.Duration { return l.now }
 
-// GetBusyTime returns the total duration of the finished iterations.
-func (l *Loop) GetBusyTime() time.Duration { return l.busyTime }
-
-// Fail makes Run return err.
-func (l *Loop) Fail(err error) {
-	if l.err == nil {
-		l.err = l.groups.ClassifyFailure(err)
-	}
-}
-
-// Drain makes the node hand over its leaderships and refuse new ones.
-func (l *Loop) Drain() {
-	l.options.NodeState.StartDraining()
-	l.nextTick = l.now
-}
+// Fail is Set.Fail. Any task may call it.
+func (l *Loop) Fail(err error) { l.set.Fail(err) }
 
 // IsStalled reports whether the disk has not completed a sync for timeouts.DiskStall.
 func (l *Loop) IsStalled() bool { return l.isStalled }
 
-// Err returns the result of the first Fail, or nil.
-func (l *Loop) Err() error { return l.err }
+// Err is Set.Err. Any task may call it.
+func (l *Loop) Err() error { return l.set.Err() }
 
 // RefusesLeadership reports whether the node is draining or its disk is stalled.
 func (l *Loop) RefusesLeadership() bool { return l.options.NodeState.IsDraining() || l.isStalled }
@@ -191,35 +190,41 @@ func (l *Loop) RefusesLeadership() bool { return l.options.NodeState.IsDraining(
 // RequestTick makes the next tick run within a millisecond.
 func (l *Loop) RequestTick() { l.nextTick = min(l.nextTick, l.now+time.Millisecond) }
 
-// Run loads the groups and runs the event loop until ctx is canceled or the node fails.
-func (l *Loop) Run(ctx context.Context, application Application) error {
+func (l *Loop) loadGroups(application Application) {
 	l.application = application
 	l.now = l.options.Runtime.Elapsed()
-	l.nextTick, l.connections.nextPeerCheck, l.lastActivity = l.now, l.now, l.now
+	l.nextTick, l.connections.nextPeerCheck = l.now, l.now
+	l.set.lastActivity.Store(int64(l.now))
 	l.groups.LoadGroups(application, l.options.Log.Groups())
-	l.options.Log.StartReadAhead()
-	l.options.Network.SetHandler(transport.Replication, frameHandler{
-		logger: l.options.Logger, frames: NewQueue(l, l.connections.handleFrame),
-		disconnects: NewQueue(l, l.connections.handleDisconnect),
-	})
-	for l.err == nil && ctx.Err() == nil {
+}
+
+// Run is the event loop, which Set.Run starts. It returns when ctx is canceled or the node fails.
+func (l *Loop) Run(ctx context.Context) {
+	for l.Err() == nil && ctx.Err() == nil {
+		l.lockIteration()
 		l.runIteration()
 		if l.groups.HasAwakeGroups() {
-			l.options.Signal.Notify()
+			l.signal.Notify()
 		}
 		endTime := l.options.Runtime.Elapsed()
 		l.busyTime += endTime - l.now
 		deadline := min(l.nextTick, l.connections.nextPeerCheck, l.groups.GetElectionDeadline())
-		l.options.Signal.Wait(ctx, max(0, deadline-endTime))
+		l.unlockIteration()
+		l.signal.Wait(ctx, max(0, deadline-endTime))
 	}
-	l.groups.Close()
-	application.FinishIteration()
-	return l.err
 }
+
+func (l *Loop) lockIteration() {
+	_ = l.iterationLock.Acquire(context.Background(), 1) // It fails only if its context ends.
+}
+
+func (l *Loop) unlockIteration() { l.iterationLock.Release(1) }
 
 func (l *Loop) runIteration() {
 	if err := l.options.Log.GetFailure(); err != nil {
 		l.Fail(err)
+	}
+	if l.Err() != nil {
 		return
 	}
 	l.now = l.options.Runtime.Elapsed()
@@ -228,7 +233,7 @@ func (l *Loop) runIteration() {
 		l.groups.DelayElections(2 * timeouts.TickInterval)
 	}
 	for _, queue := range l.inbox.takeBatch() {
-		if queue.handleNextValue(); l.err != nil {
+		if queue.handleNextValue(); l.Err() != nil {
 			return
 		}
 	}
@@ -240,7 +245,7 @@ func (l *Loop) runIteration() {
 	l.groups.HandleElectionTimeouts()
 	l.application.StartIteration()
 	l.groups.ProcessAwakeGroups()
-	if l.err != nil {
+	if l.Err() != nil {
 		return
 	}
 	l.submitLog()
@@ -249,15 +254,23 @@ func (l *Loop) runIteration() {
 }
 
 func (l *Loop) submitLog() {
+	l.admission.FinishIteration()
 	sequence := l.options.Log.Submit()
-	if l.submittedCount == len(l.syncWaiters) {
-		return
-	}
 	for ; l.submittedCount < len(l.syncWaiters); l.submittedCount++ {
 		l.syncWaiters[l.submittedCount].sequence = sequence
 	}
-	if sequence <= l.options.Log.SyncedSequence() {
-		l.options.Signal.Notify()
+	if len(l.syncWaiters) == 0 {
+		l.awaitedSequence.Store(math.MaxUint64)
+		return
+	}
+	l.awaitedSequence.Store(l.syncWaiters[0].sequence)
+	l.wakeIfSynced() // The sync may have preceded the store.
+}
+
+// wakeIfSynced may be called by any task.
+func (l *Loop) wakeIfSynced() {
+	if l.awaitedSequence.Load() <= l.options.Log.SyncedSequence() {
+		l.signal.Notify()
 	}
 }
 
@@ -273,12 +286,17 @@ func (l *Loop) releaseSyncWaiters() {
 
 func (l *Loop) tick() {
 	l.scheduleTick()
-	l.options.Log.Maintain()
+	if l.IsFirst() {
+		l.options.Log.Maintain()
+	}
 	if isStalled := l.options.Log.GetSyncAge() > timeouts.DiskStall; isStalled != l.isStalled {
 		l.isStalled = isStalled
-		l.options.Logger.Warn("disk stall state changed", "is_stalled", isStalled)
+		l.options.Logger.Warn("disk stall state changed", "is_stalled", isStalled, "shard", l.index)
 	}
 	l.groups.Tick()
 	l.connections.tickPeers()
-	l.groups.NotifyVerifier()
+	l.isCaughtUp.Store(!l.groups.NeedsReports())
+	if !slices.ContainsFunc(l.set.loops, func(other *Loop) bool { return !other.isCaughtUp.Load() }) {
+		l.options.Verifier.NoteCaughtUp()
+	}
 }

@@ -24,12 +24,17 @@ func NewQueue[T any](loop *Loop, handle func(value T)) *Queue[T] {
 
 // Push adds value, which is never handled if the loop stops first. Any task may call it.
 func (q *Queue[T]) Push(value T) {
+	q.pushWithoutWakeup(value)
+	q.loop.signal.Notify()
+}
+
+// pushWithoutWakeup leaves value to the next iteration that another event or a timer starts.
+func (q *Queue[T]) pushWithoutWakeup(value T) {
 	inbox := &q.loop.inbox
 	inbox.mutex.Lock()
 	q.pending = append(q.pending, value)
 	inbox.pending = append(inbox.pending, q)
 	inbox.mutex.Unlock()
-	q.loop.options.Signal.Notify()
 }
 
 func (q *Queue[T]) startBatchLocked() { q.batch, q.pending, q.handledCount = q.pending, q.batch[:0], 0 }

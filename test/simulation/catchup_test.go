@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/qcommit/qcommit/internal/partition"
 )
 
 // restartFollowerWithLag returns a second after C has restarted without the last 24 MiB of the log.
@@ -69,7 +67,7 @@ func TestSplitFlushesTheLogThatGrewDuringItsFirstFlush(t *testing.T) {
 		s.commitToAllSessions()
 		s.sleep(time.Second)
 		s.store.outageCount++
-		manager := s.a.node.Backend().(*partition.Shard)
+		manager := s.a.node.Partitions()
 		s.a.node.Host().Post(func() { manager.RequestSplit(0, 0) })
 		s.sleep(100 * time.Millisecond)
 		s.commitMebibytes(4)

@@ -11,7 +11,6 @@ import (
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -150,7 +149,7 @@ func TestSplitSkippedByOneReplicaSurvivesLossOfAnother(t *testing.T) {
 		s.requireFlush()
 		s.sleep(time.Second)
 		s.c.disk.SetStalled(true)
-		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Shard).RequestSplit(0, 0) })
+		s.a.node.Host().Post(func() { s.a.node.Partitions().RequestSplit(0, 0) })
 		s.sleep(time.Second)
 		release := s.c.holdDown(true)
 		s.c.disk.SetStalled(false)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/partition"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -443,7 +442,7 @@ func TestExcludedVoterRejoinsSplitThatItHasMissed(t *testing.T) {
 			})
 			return true
 		}
-		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Shard).RequestSplit(0, 0) })
+		s.a.node.Host().Post(func() { s.a.node.Partitions().RequestSplit(0, 0) })
 		s.sleep(time.Second)
 		if s.b.getReplica(1<<63) == nil || s.c.getReplica(1<<63) != nil {
 			s.fail("expected that only A and B have applied the split")

@@ -33,6 +33,7 @@ var faults = []fault{
 	{"settings change", 1, (*simulatedCluster).changeRetention},
 	{"pause", 3, (*simulatedCluster).pauseProcess},
 	{"slow node", 2, (*simulatedCluster).slowDownMachine},
+	{"stalled shard", 2, (*simulatedCluster).stallShard},
 	{"clock jump", 1, (*simulatedCluster).jumpClock},
 	{"partition", 4, (*simulatedCluster).partitionNetwork},
 	{"lossy network", 2, (*simulatedCluster).degradeNetwork},

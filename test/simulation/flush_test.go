@@ -10,7 +10,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -207,7 +206,7 @@ func TestErasureMeetsDeadlineWhilePartitionsKeepSplitting(t *testing.T) {
 		liveMarkers := s.recordExport()
 		for depth := uint32(1); s.scheduler.Elapsed() < deadline; depth++ {
 			for _, m := range s.machines {
-				m.node.Host().Post(func() { m.node.Backend().(*partition.Shard).RequestSplit(0, depth) })
+				m.node.Host().Post(func() { m.node.Partitions().RequestSplit(0, depth) })
 			}
 			s.sleep(min(3*time.Second, deadline-s.scheduler.Elapsed()))
 		}

@@ -129,6 +129,7 @@ func (m *machine) startProcess() {
 	if m.flags != nil {
 		config.Values = *m.flags
 	}
+	config.ShardCount = sim.drawShardCount()
 	m.selectBinary(&config)
 	config.Network = fragmentCounter{config.Network, m.sim}
 	for _, seed := range sim.getMembers() {

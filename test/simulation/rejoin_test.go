@@ -8,7 +8,6 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
-	"github.com/qcommit/qcommit/internal/partition"
 )
 
 // backUpUnobserved copies B's disk. Until rollBack restores the copy, neither the bucket nor C
@@ -123,7 +122,7 @@ func TestOldDiskDoesNotElectShorterLogInRepeatedSplit(t *testing.T) {
 		s.sleep(time.Second)
 		rollBack := g.backUpUnobserved()
 		g.filter = excludeMachines(s.c)
-		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Shard).RequestSplit(0, 0) })
+		s.a.node.Host().Post(func() { s.a.node.Partitions().RequestSplit(0, 0) })
 		g.waitForRejoinCheck(s.c)
 		s.commitToAllSessions()
 		g.filter = excludeMachines(s.a)

@@ -51,7 +51,7 @@ func TestForcedMembershipDeletesNoReplicaOfLostNode(t *testing.T) {
 				for _, m := range []*machine{s.b, s.c} {
 					host := m.node.Host()
 					m.mayRetire = true
-					host.Post(func() { host.GroupSet().ObserveMembership(0, forced) })
+					host.Post(func() { host.FindLoop(0).GroupSet().ObserveMembership(0, forced) })
 				}
 				s.sleep(10 * time.Second)
 				s.store.intercept = nil

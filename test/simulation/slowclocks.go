@@ -59,9 +59,10 @@ func (sim *simulatedCluster) hasTwoSlowClocks(refused *attempt) bool {
 			members = group.Membership().Members
 		}
 	}
+	connections := leader.node.Host().Loops()[0].Connections()
 	isSlowFollower := func(m *machine) bool {
 		isVoter := slices.ContainsFunc(members, func(member *rpb.Member) bool {
-			return !member.IsLearner && leader.node.Host().Connections().GetAddress(member) == m.address
+			return !member.IsLearner && connections.GetAddress(member) == m.address
 		})
 		return isVoter && m != leader && m.hadSlowClockSince(sim.scheduler.Elapsed()-clockReportLifetime)
 	}

@@ -12,8 +12,11 @@ import (
 	"github.com/qcommit/qcommit/internal/shard"
 )
 
-// eventLoopFunction comes from the symbol, so that a rename cannot disable the check.
-var eventLoopFunction = runtime.FuncForPC(reflect.ValueOf((*shard.Loop).Run).Pointer()).Name()
+// eventLoopFunctions come from the symbols, so that a rename cannot disable the check. Set.Run loads the groups.
+var eventLoopFunctions = []string{
+	runtime.FuncForPC(reflect.ValueOf((*shard.Loop).Run).Pointer()).Name(),
+	runtime.FuncForPC(reflect.ValueOf((*shard.Set).Run).Pointer()).Name(),
+}
 
 // slowReadFS gives reads the latency of their machine, and fails the simulation if its event loop reads.
 type slowReadFS struct {
@@ -66,7 +69,7 @@ func (f slowReadFile) Sync() error {
 func isOnEventLoop() bool {
 	var callers [64]uintptr
 	return slices.ContainsFunc(callers[:runtime.Callers(2, callers[:])], func(caller uintptr) bool {
-		return runtime.FuncForPC(caller-1).Name() == eventLoopFunction
+		return slices.Contains(eventLoopFunctions, runtime.FuncForPC(caller-1).Name())
 	})
 }
 

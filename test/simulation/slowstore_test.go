@@ -12,7 +12,6 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/backend/backendtest"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
-	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -75,7 +74,7 @@ func (l *steadyLoad) runSecond() int {
 		l.sleep(time.Second * loadCommitsPerStep / loadCommitRate)
 		for index, m := range l.machines {
 			l.highestFills[index] = max(l.highestFills[index],
-				m.node.Backend().(*partition.Shard).GetBufferUsage().Fill)
+				m.node.Partitions().GetBufferUsage().Fill)
 		}
 	}
 	return l.acknowledgedCount

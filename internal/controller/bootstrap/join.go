@@ -19,7 +19,7 @@ import (
 // JoinerOptions configure a Joiner.
 type JoinerOptions struct {
 	LocalNode
-	Host      *shard.Loop
+	Host      *shard.Set
 	Formats   *clusterformat.Gate
 	Ownership *ownership.Monitor
 	// Seeds are addresses of nodes through which this one joins. They may include its own.
@@ -140,8 +140,15 @@ func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64, memberAddres
 
 // createPlannedGroups runs on the event loop.
 func (j *Joiner) createPlannedGroups(plan *ownership.Plan) error {
+	var groupIDs []uint64
+	for _, group := range plan.ClusterMap.Groups {
+		if slices.Contains(group.TargetNodeIds, j.options.ID) {
+			groupIDs = append(groupIDs, group.FirstHash)
+		}
+	}
+	j.options.Host.Table().AssignShards(groupIDs)
 	for index, group := range plan.ClusterMap.Groups {
-		if !slices.Contains(group.TargetNodeIds, j.options.ID) {
+		if !slices.Contains(groupIDs, group.FirstHash) {
 			continue
 		}
 		var state []byte
@@ -150,8 +157,8 @@ func (j *Joiner) createPlannedGroups(plan *ownership.Plan) error {
 		} else {
 			state = plan.Manifests[index]
 		}
-		members := group.Membership.GetMembers()
-		if err := j.options.Host.GroupSet().CreateGroup(group.FirstHash, members, state); err != nil {
+		groups, members := j.options.Host.FindLoop(group.FirstHash).GroupSet(), group.Membership.GetMembers()
+		if err := groups.CreateGroup(group.FirstHash, members, state); err != nil {
 			return err
 		}
 	}

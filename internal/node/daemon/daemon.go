@@ -99,12 +99,16 @@ func Run(ctx context.Context, options Options) error {
 	goruntime.ApplyPolicy(options.planMemory(goruntime.GetCgroupLimit()))
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
 	coreCount := goruntime.ReserveProcessors()
+	options.ShardCount = cmp.Or(options.ShardCount, getDefaultShardCount(coreCount))
 	for {
 		if err := runNode(ctx, options, coreCount); !errors.Is(err, node.ErrRetired) {
 			return err
 		}
 	}
 }
+
+// getDefaultShardCount follows the measurements in journal/shards.md.
+func getDefaultShardCount(int) int { return 1 }
 
 // runNode runs one identity of the node.
 func runNode(ctx context.Context, options Options, coreCount int) (err error) {
@@ -120,11 +124,14 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	if err != nil {
 		return fmt.Errorf("--store: %w", err)
 	}
-	loopPoller, err := poller.New(poller.Options{BulkSize: peerBulkSize})
-	if err != nil {
-		return err
+	// A single event loop reads its peers itself. One of several would delay the frames of the others.
+	var loopPoller *poller.Poller
+	if options.ShardCount == 1 {
+		if loopPoller, err = poller.New(poller.Options{BulkSize: peerBulkSize}); err != nil {
+			return err
+		}
+		defer loopPoller.Close()
 	}
-	defer loopPoller.Close()
 	listener, err := net.Listen("tcp", options.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -168,7 +175,10 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 		Zone:        options.Zone, Seeds: options.Seeds, Settings: options.Settings,
 		RefusesConnection: refusesConnection,
 		StoreLocation:     objstore.GetLocation(store),
-		LoopSignal:        loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
+		MeasureCPU:        cpuusage.NewMeter(coreCount).MeasureUtilization,
+	}
+	if loopPoller != nil {
+		config.LoopSignal = loopPoller
 	}
 	config.BootClock = bootclock.ReadSystemClock(config.Runtime)
 	config.HasPendingOverwrites = filesystem.HasPendingOverwrites

@@ -86,7 +86,8 @@ func (r *RoundTrips) fillFrame(now time.Duration, frame *rpb.Frame) {
 	r.isProbeDue, r.isEchoDue = false, false
 }
 
-func (r *RoundTrips) recordFrame(now time.Duration, frame *rpb.Frame) {
+// RecordProbes takes a frame that was handled without delay.
+func (r *RoundTrips) RecordProbes(now time.Duration, frame *rpb.Frame) {
 	if frame.ProbeTime != 0 && !r.isEchoDue {
 		r.isEchoDue, r.clockOffset = true, time.Duration(frame.ProbeTime)*time.Microsecond-now
 	}

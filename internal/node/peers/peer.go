@@ -1,12 +1,11 @@
 // Package peers holds what a node knows about other nodes: their boots, liveness, health, clocks and latencies. It
 // does no I/O.
 //
-// A Peer describes one connection, so it belongs to the event loop of that connection and has no lock. The NodeState
-// is shared by all loops.
+// A Peer is one event loop's view of another node, and has no lock. Its Contact and the NodeState are shared by all
+// loops.
 package peers
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -14,12 +13,9 @@ import (
 	"github.com/qcommit/qcommit/internal/node/buffer"
 )
 
-// observedBootCount bounds the positions remembered per peer.
-const observedBootCount = 4
-
 // Peer is another node that an event loop has exchanged frames with.
 type Peer struct {
-	CatchUpWindow CatchUpWindow
+	Contact *Contact
 
 	NodeID    uint64
 	Address   string
@@ -27,11 +23,9 @@ type Peer struct {
 	// addressExpiry is when the address in the peer's own frames stops overriding other sources.
 	addressExpiry time.Duration
 
-	bootID uint64
-	// Positions has the highest synced position of each of the last boots.
-	Positions []*rpb.Position
-	// nonce is issued to the peer's current boot, and echoedNonce was issued by the peer.
-	nonce, echoedNonce uint64
+	// handshake lags that of Contact while frames are queued. An answer to an earlier boot therefore never gets the
+	// nonce of a later one.
+	handshake
 
 	// ContactStart is the start of the current uninterrupted period of contact.
 	ContactStart time.Duration
@@ -63,11 +57,6 @@ type Outbox struct {
 	LastSend   time.Duration
 }
 
-// NewPeer returns a peer that is not in contact until it echoes a nonce.
-func NewPeer(nodeID uint64, address string, nonce uint64, now time.Duration) *Peer {
-	return &Peer{NodeID: nodeID, Address: address, nonce: nonce, createdAt: now, Outbox: Outbox{LastSend: now}}
-}
-
 // IsLive reports whether the peer is in contact.
 func (p *Peer) IsLive(now time.Duration) bool {
 	return p.IsConnected && now < p.LiveUntil
@@ -90,32 +79,19 @@ func (p *Peer) SuggestAddress(now time.Duration, address string) {
 	}
 }
 
-// AdmitBoot is the first step for a received frame. It returns false if another boot of the peer is in contact.
-func (p *Peer) AdmitBoot(now time.Duration, frame *rpb.Frame, generateNonce func() uint64) bool {
-	p.recordPosition(frame.Position, frame.EchoedNonce == p.nonce)
-	if p.bootID != frame.Position.BootId {
-		if p.IsLive(now) {
-			return false // The sender is an earlier boot, or runs on a copy of the peer's disk.
-		}
-		p.bootID, p.nonce, p.IsConnected = frame.Position.BootId, generateNonce(), false
-		p.Keepalives.isReceiving, p.RoundTrips.isEchoDue = false, false
+// RecordAdmission follows Contacts.AdmitFrame.
+func (p *Peer) RecordAdmission(now time.Duration, frame *rpb.Frame, admission Admission) {
+	if p.bootID != admission.bootID {
+		p.IsConnected, p.Keepalives.isReceiving, p.RoundTrips.isEchoDue = false, false, false
 	}
+	p.handshake = admission.handshake
 	if p.Address != frame.FromAddress {
 		p.Address = strings.Clone(frame.FromAddress) // The copy does not retain the frame's buffer.
 	}
 	p.addressExpiry = now + GetSilenceTimeout(true)
-	return true
 }
 
-// ExchangeNonces is the second step. Unless isEchoed, frame can predate this contact, and its content must be ignored.
-func (p *Peer) ExchangeNonces(frame *rpb.Frame) (needsResponse, isEchoed bool) {
-	isEchoed = frame.EchoedNonce == p.nonce
-	needsResponse = p.echoedNonce != frame.Nonce || !isEchoed
-	p.echoedNonce = frame.Nonce
-	return needsResponse, isEchoed
-}
-
-// RecordFrame is the last step. It extends the contact, and stores the state that frame reports.
+// RecordFrame takes a frame that has echoed the nonce. It extends the contact, and stores the state that frame reports.
 func (p *Peer) RecordFrame(now time.Duration, frame *rpb.Frame, isLocalIdle bool) {
 	if !p.IsLive(now) {
 		p.ContactStart = now
@@ -123,7 +99,6 @@ func (p *Peer) RecordFrame(now time.Duration, frame *rpb.Frame, isLocalIdle bool
 	// A follower sends only as often as its leader does, so either side being idle extends the timeout.
 	p.IsConnected, p.IsIdle, p.LiveUntil = true, frame.IsIdle, now+GetSilenceTimeout(frame.IsIdle || isLocalIdle)
 	p.Keepalives.recordFrame(now, frame)
-	p.RoundTrips.recordFrame(now, frame)
 	p.BufferLevel = buffer.DecodeLevel(frame.BufferFill)
 	p.IsIndexFull, p.Health.Flags = frame.IsIndexFull, HealthFlags(frame.Impairments)
 	p.RefusesLeadership, p.WallTime = frame.RefusesLeadership, frame.WallTime
@@ -132,24 +107,14 @@ func (p *Peer) RecordFrame(now time.Duration, frame *rpb.Frame, isLocalIdle bool
 // FillFrame sets the nonces, the keepalive flag and the probes of an outgoing frame, whose IsIdle must be set.
 func (p *Peer) FillFrame(now time.Duration, frame *rpb.Frame) {
 	frame.Nonce, frame.EchoedNonce = p.nonce, p.echoedNonce
+	wasSending := p.Keepalives.IsSending
 	p.Keepalives.IsSending = p.Keepalives.IsFollower && !p.IsIdle && !frame.IsIdle
-	frame.SendsKeepalives = p.Keepalives.IsSending
+	if p.Keepalives.IsSending && !wasSending {
+		p.Contact.keepaliveLoopCount.Add(1)
+	} else if wasSending && !p.Keepalives.IsSending {
+		p.Contact.keepaliveLoopCount.Add(-1)
+	}
+	// The recipient acts on the last frame of any loop, so the flag describes the node.
+	frame.SendsKeepalives = p.Contact.keepaliveLoopCount.Load() > 0 && !frame.IsIdle
 	p.RoundTrips.fillFrame(now, frame)
-}
-
-// recordPosition adds a boot only if it hasNonce. A copy of the peer's disk never receives the nonce.
-func (p *Peer) recordPosition(position *rpb.Position, hasNonce bool) {
-	for index, known := range p.Positions {
-		if known.BootId == position.BootId {
-			if position.Sequence > known.Sequence {
-				p.Positions[index] = position
-			}
-			return
-		}
-	}
-	if !hasNonce {
-		return
-	}
-	p.Positions = append(p.Positions, position)
-	p.Positions = slices.Delete(p.Positions, 0, max(0, len(p.Positions)-observedBootCount))
 }

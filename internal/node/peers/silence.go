@@ -50,7 +50,7 @@ func (s *LongestStall) RecordStall(now, duration time.Duration) {
 type Keepalives struct {
 	// IsFollower is true if the peer is a member of a group that this node led at its last tick.
 	IsFollower bool
-	// IsSending and isReceiving hold Frame.SendsKeepalives of the last frame in each direction.
+	// IsSending is true while this event loop sends keepalives. isReceiving is Frame.SendsKeepalives of the last frame.
 	IsSending, isReceiving bool
 	LastReceive            time.Duration
 	// silenceStart is LastReceive plus the time since then in which this node's event loop was late.

@@ -2,6 +2,7 @@ package cachefill
 
 import (
 	"math"
+	"sync"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -13,8 +14,9 @@ import (
 const congestionFactor = 2
 
 // congestion detects that a node has no spare capacity, as after a failover at peak load. A lasting latency becomes
-// the new mean, so every congestion ends. The zero value is valid.
+// the new mean, so every congestion ends. The zero value is valid, and it is safe for concurrent use.
 type congestion struct {
+	mutex sync.Mutex // guards the fields below
 	// sampleSum and sampleCount describe the window since windowStart.
 	sampleSum, windowStart time.Duration
 	sampleCount            int
@@ -24,11 +26,15 @@ type congestion struct {
 }
 
 func (c *congestion) recordLatency(latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.sampleSum += latency
 	c.sampleCount++
 }
 
 func (c *congestion) finishWindow(now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var seconds float64
 	if c.sampleCount > 0 {
 		seconds = c.sampleSum.Seconds() / float64(c.sampleCount)
@@ -46,4 +52,8 @@ func (c *congestion) finishWindow(now time.Duration) {
 	}
 }
 
-func (c *congestion) isActive(now time.Duration) bool { return now < c.endTime }
+func (c *congestion) isActive(now time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return now < c.endTime
+}

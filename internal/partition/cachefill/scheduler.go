@@ -12,20 +12,29 @@ import (
 	"github.com/qcommit/qcommit/internal/shard"
 )
 
-// Scheduler decides when the replicas of one event loop, on which its methods run, may write to the disk cache.
-type Scheduler struct {
-	node       *replica.Node
-	host       *shard.Loop
-	replicas   iter.Seq[*Replica]
+// Service is what the Schedulers of a node share. It is safe for concurrent use.
+type Service struct {
+	// copyLock admits one memtable at a time, and so bounds the log entries in memory.
 	copyLock   *sched.Semaphore
 	congestion congestion
 }
 
-// NewScheduler takes the node's copyLock, which admits one memtable at a time and so bounds the log entries in memory.
-func NewScheduler(
-	node *replica.Node, host *shard.Loop, replicas iter.Seq[*Replica], copyLock *sched.Semaphore,
-) *Scheduler {
-	return &Scheduler{node: node, host: host, replicas: replicas, copyLock: copyLock}
+// NewService returns the Service of one node.
+func NewService(runtime sched.Runtime) *Service {
+	return &Service{copyLock: sched.NewSemaphore(runtime, 1)}
+}
+
+// Scheduler decides when the replicas of one event loop, on which its methods run, may write to the disk cache.
+type Scheduler struct {
+	*Service
+	node     *replica.Node
+	host     *shard.Loop
+	replicas iter.Seq[*Replica]
+}
+
+// NewScheduler returns the Scheduler of host.
+func NewScheduler(node *replica.Node, host *shard.Loop, replicas iter.Seq[*Replica], service *Service) *Scheduler {
+	return &Scheduler{Service: service, node: node, host: host, replicas: replicas}
 }
 
 // RecordLatency reports the time from the proposal of an entry to its commit.
@@ -33,7 +42,9 @@ func (s *Scheduler) RecordLatency(latency time.Duration) { s.congestion.recordLa
 
 // Advance is called periodically.
 func (s *Scheduler) Advance() {
-	s.congestion.finishWindow(s.host.Now())
+	if s.host.IsFirst() {
+		s.congestion.finishWindow(s.host.Now())
+	}
 	s.updatePinLimit()
 	s.advanceCacheWarming()
 }

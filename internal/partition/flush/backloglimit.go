@@ -24,9 +24,14 @@ func (u *uploader) recordProgress(addedSize, objectSize int, memtableSize int64)
 	u.node.Budget.AddProgress(u.host.Now(), float64(addedSize))
 	drainedSize := float64(addedSize) / float64(objectSize) * float64(memtableSize)
 	u.limiter.AddProgress(u.host.Now(), drainedSize, u.owner.describeBacklog())
-	for other := range u.owner.shard.IterateFlushes {
-		if other.flusher != nil {
-			other.flusher.uploader.limiter.ExtendStallTime(u.host.Now())
+	u.owner.shard.PostToShards(extendStallTimes)
+}
+
+// extendStallTimes follows the progress of any upload, because all uploads of a node share its slots and bandwidth.
+func extendStallTimes(shard Shard) {
+	for r := range shard.IterateFlushes {
+		if r.flusher != nil {
+			r.flusher.uploader.limiter.ExtendStallTime(r.state.Host.Now())
 		}
 	}
 }

@@ -37,9 +37,9 @@ func (r *Replica) observePublication() {
 	}
 }
 
-// findLocalReplica returns nil if the event loop has no replica for hash.
+// findLocalReplica returns nil if the node has no replica for hash. It runs in a callback of shard.Set.Post.
 func (r *Replica) findLocalReplica(hash uint64) *Replica {
-	for other := range r.shard.IterateFlushes {
+	for other := range r.shard.IterateNodeFlushes {
 		if other.state.ContainsHash(hash) {
 			return other
 		}
@@ -47,9 +47,9 @@ func (r *Replica) findLocalReplica(hash uint64) *Replica {
 	return nil
 }
 
-// findLastPublication returns the replica of the event loop that has most recently learned of a publication, or nil.
+// findLastPublication returns the replica of the node that has most recently learned of a publication, or nil.
 func (r *Replica) findLastPublication() (last *Replica) {
-	for other := range r.shard.IterateFlushes {
+	for other := range r.shard.IterateNodeFlushes {
 		s := &other.lineage
 		if s.observed.GetLogIndex() != 0 && (last == nil || s.observedAt > last.lineage.observedAt) {
 			last = other
@@ -58,8 +58,8 @@ func (r *Replica) findLastPublication() (last *Replica) {
 	return last
 }
 
-// listRequiredManifests returns the last publications of r, of its event loop, and that the controller knows. It
-// returns none while writes are suspended.
+// listRequiredManifests returns the last publications of r, of its node, and that the controller knows. It
+// returns none while writes are suspended. It runs in a callback of shard.Set.Post.
 func (r *Replica) listRequiredManifests() (required []bucket.StoredManifest) {
 	if r.state.Node.AreWritesSuspended(r.state.Host.Now()) {
 		return nil
@@ -82,7 +82,7 @@ func (r *Replica) listRequiredManifests() (required []bucket.StoredManifest) {
 // edit and publication: the store's endpoint can lead to an older copy at any time, and that copy can be current for
 // any one partition. It runs in any task.
 func (t *flushTerm) verifyContinuity(ctx context.Context) error {
-	required, err := shard.RunOnLoop(ctx, t.host, sched.NoTimeout, func() ([]bucket.StoredManifest, error) {
+	required, err := shard.RunOnLoop(ctx, t.host.Set(), sched.NoTimeout, func() ([]bucket.StoredManifest, error) {
 		return t.owner.listRequiredManifests(), nil
 	})
 	if err != nil {
@@ -146,7 +146,10 @@ func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID, c
 	if isStored, err := t.service.retryBucketCheck(ctx, hasManifest); isStored || err != nil {
 		return err
 	}
-	t.post(func() {
+	t.host.Set().Post(func() {
+		if t.ctx.Err() != nil {
+			return
+		}
 		// Their checks report a gap, or store a lost manifest or index file again.
 		for _, r := range []*Replica{t.owner, t.owner.findLocalReplica(id.Range.First)} {
 			if r != nil && r.flusher != nil {

@@ -15,6 +15,10 @@ import (
 type Shard interface {
 	// IterateFlushes yields the replicas of the event loop.
 	IterateFlushes(yield func(*Replica) bool)
+	// IterateNodeFlushes yields those of all event loops. It runs in a callback of shard.Set.Post.
+	IterateNodeFlushes(yield func(*Replica) bool)
+	// PostToShards runs callback on each event loop of the node.
+	PostToShards(callback func(Shard))
 	// Submit may be called by any task.
 	Submit(submissions ...backend.Submission)
 }

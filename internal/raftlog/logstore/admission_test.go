@@ -15,7 +15,8 @@ func TestAdmittedBurstFitsADiskThatHasJustFilled(t *testing.T) {
 		h.runMaintenance(time.Second)
 		h.device.SetCapacity(h.device.GetUsedBytes())
 		var entries []*raftpb.Entry
-		for len(entries) < maxEntryCount && h.store.AdmitEntries(entrySize, true) {
+		admissions := []*EntryAdmission{h.store.NewEntryAdmission(), h.store.NewEntryAdmission()}
+		for len(entries) < maxEntryCount && admissions[len(entries)%len(admissions)].AdmitEntries(entrySize, true) {
 			entries = append(entries, newEntry(1, uint64(len(entries)+1), 1, entrySize))
 		}
 		group.Append(nil, entries)
