@@ -7,9 +7,9 @@ qcommit=${QCOMMIT:-bin/qcommit}
 directory=$(mktemp -d)
 export AWS_ACCESS_KEY_ID=fake AWS_SECRET_ACCESS_KEY=fake AWS_EC2_METADATA_DISABLED=true
 
-dev_flags=()
+dev_flags=() scheme=http
 if [[ ${SECURE:-0} == 1 ]]; then
-  dev_flags=(--secure)
+  dev_flags=(--secure) scheme=https
   export QCOMMIT_TLS_CA=$directory/credentials/ca.crt QCOMMIT_TOKEN_FILE=$directory/credentials/admin.token
 fi
 if [[ -n ${STORE_FLAGS:-} ]]; then dev_flags+=(--store-flags "$STORE_FLAGS"); fi
@@ -23,6 +23,8 @@ until [[ -f $directory/cluster.json ]]; do
   sleep 0.1
 done
 endpoints=$(grep -oP '"grpc_address": *"\K[^"]+' "$directory/cluster.json" | paste -sd,)
+QCOMMIT_HTTP_URLS=$(grep -oP '"http_address": *"\K[^"]+' "$directory/cluster.json" | sed "s|^|$scheme://|" | paste -sd,)
+export QCOMMIT_HTTP_URLS
 
 # OBSERVER is a command that runs beside the load, with the cluster's directory as its argument.
 if [[ -n ${OBSERVER:-} ]]; then $OBSERVER "$directory" >&2 & fi

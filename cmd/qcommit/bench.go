@@ -55,7 +55,7 @@ func newBenchCommand() *cobra.Command {
 	flags, options := command.Flags(), &b.options
 	flags.StringVar(&options.Workload, "workload", "remnant", "one of "+strings.Join(bench.GetWorkloadNames(), ", "))
 	flags.Float64Var(&options.Rate, "rate", 0,
-		"commits per second of all processes together (default: the workload's, or 0 with --burst)")
+		"commits, or deltas, per second of all processes together (default: the workload's, or 0 with --burst)")
 	flags.IntVar(&options.BurstSize, "burst", 0, "send this many commits at one instant, once a second")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "timed duration")
 	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "untimed load before the timed duration")
@@ -85,6 +85,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&b.storeURL, "store", "", "also flush and verify every commit from this store URL")
 	flags.StringSliceVar(&options.MetricsURLs, "metrics-urls", nil,
 		"sample the load of the nodes from these /metrics URLs, for 'bench summarize'")
+	flags.StringSliceVar(&options.HTTPURLs, "http-urls", nil,
+		"the nodes' base URLs, such as http://127.0.0.1:7401, for the event streams of streams-browsers")
 	flags.StringVar(&b.cpuProfilePath, "cpu-profile", "", "write a CPU profile of the load generator to this file")
 	command.PersistentFlags().BoolVar(&b.isJSON, "json", false, "print JSON")
 	command.AddCommand(&cobra.Command{

@@ -59,7 +59,8 @@ func (r *Run) CountMessages(ctx context.Context) error {
 
 // CanCountMessages reports whether every next_index of the workload is the sum of the run's commits.
 func CanCountMessages(workloadName string) bool {
-	return workloads[workloadName].replacementShare == 0 && workloads[workloadName].storedCommitShare == 0
+	w := workloads[workloadName]
+	return w.replacementShare == 0 && w.storedCommitShare == 0 && !w.hasStreams()
 }
 
 func (r *Run) countStoredMessages(ctx context.Context) error {

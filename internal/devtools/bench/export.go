@@ -29,8 +29,12 @@ func ExportMessages(
 
 // VerifyExport flushes the cluster and compares the bucket alone with the acknowledgments. It leaves
 // out the stored sessions of the resume workload. Violations go to the report.
-func (r *Run) VerifyExport(ctx context.Context, store objstore.Store) error {
+func (r *Run) VerifyExport(ctx context.Context, store objstore.Store) (err error) {
 	if err := r.Flush(ctx); err != nil {
+		return err
+	}
+	if r.streams != nil {
+		r.exportVerification, err = r.streams.verifyExport(ctx, store)
 		return err
 	}
 	checkers := map[string]*historyChecker{}
@@ -39,7 +43,7 @@ func (r *Run) VerifyExport(ctx context.Context, store objstore.Store) error {
 			checkers[session.id] = r.newHistoryChecker(session, true)
 		}
 	}
-	err := ExportMessages(ctx, store,
+	err = ExportMessages(ctx, store,
 		r.table.prefix, func(sessionID string, version, firstIndex uint64, messages [][]byte) {
 			if checker := checkers[sessionID]; checker != nil {
 				checker.addMessages(firstIndex, version, messages)

@@ -99,6 +99,8 @@ func (g *generator) sendRequest(scheduledTime, now time.Duration) {
 	w := &g.run.workload
 	g.run.recorder.recordLatency(schedulingLag, scheduledTime, now, nil)
 	switch choice := g.random.Float64()*g.requestsPerCommit - 1 - w.getTurnReadShare(); {
+	case g.run.streams != nil:
+		g.run.streams.sendDelta(g.run.slotDistribution.drawSlot(g.random), scheduledTime)
 	case choice < 0 && w.maxTurnLength > 0:
 		g.continueTurn(scheduledTime, g.run.slotDistribution.drawSlot(g.random))
 	case choice < 0:

@@ -43,6 +43,10 @@ type Options struct {
 	UnverifiedShare float64
 	// MetricsURLs are the nodes' /metrics pages, which the process with index 0 samples during the load.
 	MetricsURLs []string
+	// HTTPURLs are the nodes' base URLs, at which the browsers of a stream workload connect.
+	HTTPURLs []string
+	// StreamService, unless it is nil, receives a stream workload instead of a cluster.
+	StreamService StreamService
 
 	// Several processes form one run if they differ only in ProcessIndex and share a StartTime.
 	ProcessIndex, ProcessCount int
@@ -56,7 +60,8 @@ type Options struct {
 
 func (o *Options) applyDefaults() {
 	o.Payload = cmp.Or(o.Payload, PayloadText)
-	o.SessionCount = cmp.Or(o.SessionCount, workloads[o.Workload].defaultSessionCount)
+	o.SessionCount = cmp.Or(o.SessionCount, workloads[o.Workload].defaultSessionCount,
+		max(1, int(o.Rate/deltasPerSession)))
 	o.ProcessCount = cmp.Or(o.ProcessCount, 1)
 	o.ClientCount = cmp.Or(o.ClientCount, workloads[o.Workload].defaultClientCount/o.ProcessCount,
 		min(o.getGeneratorCount(), 1+int(o.getPeakRate()/ratePerClient)))
@@ -82,13 +87,17 @@ func (o *Options) getGeneratorCount() int {
 }
 
 func (o *Options) validateValues() error {
-	_, isWorkloadKnown := workloads[o.Workload]
+	workload, isWorkloadKnown := workloads[o.Workload]
 	const minStoredSize, maxStoredSize = storedMessageCount * minMessageSize, storedMessageCount * maxMessageSize
 	switch {
 	case !isWorkloadKnown:
 		return fmt.Errorf("workload is %q; expected one of %s", o.Workload, strings.Join(GetWorkloadNames(), ", "))
 	case codecGetters[o.Payload] == nil:
 		return fmt.Errorf("payload is %q; expected %s or %s", o.Payload, PayloadText, PayloadRandom)
+	case workload.hasBrowsers && (len(o.HTTPURLs) == 0 || o.Payload != PayloadText):
+		return fmt.Errorf("workload %s requires the nodes' HTTP URLs and the payload %s", o.Workload, PayloadText)
+	case workload.hasStreams() && o.BurstSize > 0:
+		return fmt.Errorf("burst size is %d; workload %s has no bursts", o.BurstSize, o.Workload)
 	case o.BurstSize < 0 || o.BurstSize > maxRate:
 		return fmt.Errorf("burst size is %d; expected 0 to %d", o.BurstSize, maxRate)
 	case !(o.Rate >= 0 && o.Rate <= maxRate) || (o.Rate == 0 && o.BurstSize == 0):

@@ -21,6 +21,9 @@ func (r *Report) PrintText(output io.Writer) {
 	format := FormatMilliseconds
 	fmt.Fprintf(output, "%s, %s payloads, %d sessions, %.0f s, seed %d, run %s\n",
 		r.Workload, r.Payload, r.SessionCount, r.DurationSeconds, r.Seed, r.RunID)
+	if r.DeltasPerSecond > 0 {
+		fmt.Fprintf(output, "%.0f deltas/s in ", r.DeltasPerSecond)
+	}
 	fmt.Fprintf(output,
 		"%.0f commits/s (%.1f MB/s): p50 %s, p99 %s, p99.9 %s; worst %d s window p99 %s; longest stall %s\n\n",
 		r.CommitsPerSecond, r.CommittedBytesPerSecond/1e6, format(r.P50), format(r.P99), format(r.P999), windowSeconds,

@@ -24,6 +24,11 @@ const (
 	coldRead
 	listRequest
 	deleteRequest
+	openTurn
+	closeTurn
+	// delivery is the time from a delta's scheduled time until one watcher has it.
+	delivery
+	fanOutDelivery
 	// schedulingLag is the time from a request's scheduled time until its generator reached it.
 	schedulingLag
 	latencyKindCount
@@ -31,7 +36,7 @@ const (
 
 var latencyKindNames = [latencyKindCount]string{
 	"small_commit", "large_commit", "first_commit", "burst_commit", "tail_read", "full_read", "cold_read", "list",
-	"delete", "scheduling_lag",
+	"delete", "open_turn", "close_turn", "delivery", "fan_out_delivery", "scheduling_lag",
 }
 
 // maxViolationMessages bounds the violations that a report describes. All are counted.
@@ -56,6 +61,8 @@ type recorder struct {
 	// acknowledgedCount includes the warmup; committedBytes does not.
 	acknowledgedCount, committedBytes atomic.Int64
 	lastAcknowledgmentTime            atomic.Int64
+	// batchCount is the number of commits that held the timed deltas of a stream workload.
+	batchCount atomic.Int64
 
 	mutex          sync.Mutex // guards the fields below
 	errorCounts    map[string]int64
@@ -119,6 +126,9 @@ func getErrorCode(err error) string {
 	if details, isWorkerError := errors.AsType[*workerError](err); isWorkerError {
 		return details.Code
 	}
+	if errors.Is(err, errNotDelivered) || errors.Is(err, errStreamRefused) {
+		return "not_delivered"
+	}
 	return "client_overloaded"
 }
 
@@ -170,7 +180,7 @@ func (r *recorder) copyResults(startTime time.Time, duration time.Duration) *Mea
 	results := &Measurements{
 		Version: measurementsVersion, StartTime: startTime,
 		Duration: duration, LastAcknowledgmentTime: time.Duration(r.lastAcknowledgmentTime.Load()),
-		CommittedBytes: r.committedBytes.Load(), Latencies: map[string]*Histogram{},
+		CommittedBytes: r.committedBytes.Load(), BatchCount: r.batchCount.Load(), Latencies: map[string]*Histogram{},
 	}
 	for kind, name := range latencyKindNames {
 		results.Latencies[name] = &r.latencies[kind]

@@ -20,6 +20,8 @@ type Report struct {
 	// The figures cover the commits scheduled after the warmup. ErrorCount counts failed requests of
 	// every kind, during the warmup too.
 	CommitFigures
+	// DeltasPerSecond is set for a stream workload. Its latencies, windows and seconds count each delta as a commit.
+	DeltasPerSecond         float64 `json:"deltas_per_s,omitempty"`
 	DurationSeconds         float64 `json:"duration_s"`
 	CommittedBytesPerSecond float64 `json:"committed_bytes_per_s"`
 	WorstWindowP99          float64 `json:"worst_window_p99_ms"`
@@ -106,6 +108,7 @@ type Measurements struct {
 	// LastAcknowledgmentTime exceeds Duration if the cluster fell behind.
 	LastAcknowledgmentTime time.Duration         `json:"last_acknowledgment_ns"`
 	CommittedBytes         int64                 `json:"committed_bytes"`
+	BatchCount             int64                 `json:"batch_count,omitempty"`
 	Latencies              map[string]*Histogram `json:"latencies"`
 	Seconds                []SecondMeasurements  `json:"seconds"`
 }
@@ -182,6 +185,10 @@ func newReport(settings Settings, measurements *Measurements, findings Findings)
 		Latencies:               map[string]Latency{}, Windows: measurements.computeIntervals(windowSeconds),
 		Seconds: measurements.computeIntervals(1),
 	}
+	if measurements.BatchCount > 0 {
+		report.DeltasPerSecond = report.CommitsPerSecond
+		report.CommitsPerSecond = computeRate(measurements.BatchCount, elapsed)
+	}
 	report.ErrorCount = 0
 	for _, count := range findings.ErrorCounts {
 		report.ErrorCount += count
@@ -235,6 +242,7 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 	m.Duration = max(m.Duration, other.Duration)
 	m.LastAcknowledgmentTime = max(m.LastAcknowledgmentTime, other.LastAcknowledgmentTime)
 	m.CommittedBytes += other.CommittedBytes
+	m.BatchCount += other.BatchCount
 	for name, histogram := range other.Latencies {
 		if m.Latencies[name] == nil {
 			m.Latencies[name] = new(Histogram)

@@ -32,6 +32,8 @@ type Run struct {
 	clients  *clientPool
 	table    *sessionTable
 	recorder *recorder
+	// streams is nil unless the workload has streams.
+	streams *streamLoad
 
 	slotDistribution            slotDistribution
 	messageCounts, messageSizes *quantileTable
@@ -57,12 +59,21 @@ func New(ctx context.Context, options Options) (*Run, error) {
 	if err := options.validateValues(); err != nil {
 		return nil, err
 	}
+	run := newRun(options)
+	if options.StreamService != nil {
+		run.clients = &clientPool{}
+		return run, nil
+	}
 	clients, err := newClientPool(options.Client, options.ClientCount)
 	if err != nil {
 		return nil, err
 	}
-	run := newRun(options)
 	run.clients = clients
+	if run.workload.hasBrowsers {
+		run.streams.service = newBrowserService(sdkService{clients}, options.HTTPURLs, options.Client)
+	} else if run.streams != nil {
+		run.streams.service = sdkService{clients}
+	}
 	if err := clients.connectClients(ctx); err != nil {
 		run.Close()
 		return nil, fmt.Errorf("connect to %v: %w", options.Client.Endpoints, err)
@@ -83,6 +94,9 @@ func newRun(options Options) *Run {
 	run.processTag = 1 + (xxhash.Sum64String(options.RunID)%tagCount+uint64(options.ProcessIndex))%tagCount
 	run.builderPool.New = func() any { return new(commitBuilder) }
 	run.commitPool.New = func() any { return newPendingCommit(run) }
+	if run.workload.hasStreams() {
+		run.streams = newStreamLoad(run)
+	}
 	return run
 }
 
@@ -91,6 +105,9 @@ func (r *Run) Close() { r.clients.closeClients() }
 
 // Generate sends the load and waits for all responses. The end of ctx ends the load early, without an error.
 func (r *Run) Generate(ctx context.Context) error {
+	if r.streams != nil {
+		r.streams.openFirstTurns()
+	}
 	startTime := time.Now()
 	if !r.options.StartTime.IsZero() {
 		delay := r.options.StartTime.Sub(startTime)
@@ -127,11 +144,19 @@ func (r *Run) Generate(ctx context.Context) error {
 		r.duration = max(0, min(r.duration, r.getOffset()))
 	}
 	r.requests.Wait()
+	if r.streams != nil {
+		r.streams.endTurns()
+	}
 	return errors.Join(generatorErrors...)
 }
 
-// getOffset returns the time since the end of the warmup.
-func (r *Run) getOffset() time.Duration { return time.Since(*r.startTime.Load()) }
+// getOffset returns the time since the end of the warmup, which is negative before the load starts.
+func (r *Run) getOffset() time.Duration {
+	if startTime := r.startTime.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return -1
+}
 
 // GetStartTime returns the start of the report's second 0, or the zero time before Generate.
 func (r *Run) GetStartTime() time.Time {

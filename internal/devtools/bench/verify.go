@@ -29,9 +29,13 @@ func (r *Run) VerifyReads(ctx context.Context, share float64) error {
 		return err
 	}
 	defer clients.closeClients()
+	if r.streams != nil {
+		r.readVerification, err = r.streams.verifyReads(ctx, clients, share)
+		return err
+	}
 	var countsMutex sync.Mutex
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(max(minVerificationConcurrency, verificationConcurrency/r.options.ProcessCount))
+	group.SetLimit(r.getVerificationConcurrency())
 	for index, session := range r.table.sessions {
 		if groupContext.Err() != nil || !isInSample(session.hash, share) {
 			continue
@@ -53,6 +57,10 @@ func (r *Run) VerifyReads(ctx context.Context, share float64) error {
 		return err
 	}
 	return ctx.Err()
+}
+
+func (r *Run) getVerificationConcurrency() int {
+	return max(minVerificationConcurrency, verificationConcurrency/r.options.ProcessCount)
 }
 
 func (r *Run) readFinalHistory(

@@ -40,6 +40,21 @@ type workload struct {
 	// maxTurnLength, unless it is 0, divides each session's requests into turns. In a turn, one client
 	// reads the tail and then makes 1 to maxTurnLength commits. It requires isSerial.
 	maxTurnLength int
+
+	// turnLength, unless it is zero, makes a stream workload, whose sessions have that many deltas of messageSize.
+	turnLength logNormal
+	// hasBrowsers makes its watchers use event streams. With fanOut, a few sessions have that many watchers.
+	hasBrowsers bool
+	fanOut      int
+}
+
+func (w *workload) hasStreams() bool { return w.turnLength.mean > 0 }
+
+func newStreamWorkload(rate float64, hasBrowsers bool, fanOut int) workload {
+	return workload{
+		defaultRate: rate, defaultClientCount: 152, rateSpread: 0.6, hasBrowsers: hasBrowsers, fanOut: fanOut,
+		messageSize: logNormal{minDeltaSize, 40, 0.9}, turnLength: logNormal{2 * turnLeadLength, 400, 0.8},
+	}
 }
 
 var remnantWorkload = workload{
@@ -80,6 +95,11 @@ var workloads = map[string]workload{
 	"remnant": remnantWorkload,
 	"fleet":   newFleetWorkload(),
 	"turns":   newTurnsWorkload(),
+
+	"streams":          newStreamWorkload(400_000, false, 0),
+	"streams-browsers": newStreamWorkload(100_000, true, 0),
+	"streams-fan-out":  newStreamWorkload(100_000, false, 5000),
+
 	// append has exactly the sizes and session rates with which the peers are measured.
 	"append": {
 		defaultRate: 30_000, defaultSessionCount: 60_000,
