@@ -1,7 +1,7 @@
 """Python SDK for qcommit: `AsyncClient` for asyncio, and `Client` for blocking code."""
 
 from ._async_client import AsyncClient
-from ._blocking_client import Client
+from ._blocking_client import Client, Writer
 from ._call import generate_commit_id
 from ._credentials import TLSConfig
 from ._cursor import format_cursor
@@ -16,17 +16,32 @@ from ._errors import (
     OutcomeUnknownError,
     PermissionDeniedError,
     QCommitError,
+    SequenceGapError,
+    SessionClosedError,
     StoreUnavailableError,
     TooLargeError,
     UnauthenticatedError,
     UnavailableError,
     VersionConflictError,
+    WriterFencedError,
 )
-from ._results import CommitResult, DeletePrefixResult, ListPage, ReadPage, SessionStat, SessionSummary
+from ._results import (
+    ChangePage,
+    CommitResult,
+    DeletePrefixResult,
+    ListPage,
+    ReadPage,
+    SessionChange,
+    SessionStat,
+    SessionSummary,
+)
+from ._writer import AsyncWriter
 
 __all__ = [
     "AsyncClient",
+    "AsyncWriter",
     "BufferFullError",
+    "ChangePage",
     "Client",
     "CommitIDReusedError",
     "CommitResult",
@@ -41,6 +56,9 @@ __all__ = [
     "PermissionDeniedError",
     "QCommitError",
     "ReadPage",
+    "SequenceGapError",
+    "SessionChange",
+    "SessionClosedError",
     "SessionStat",
     "SessionSummary",
     "StoreUnavailableError",
@@ -49,6 +67,8 @@ __all__ = [
     "UnauthenticatedError",
     "UnavailableError",
     "VersionConflictError",
+    "Writer",
+    "WriterFencedError",
     "format_cursor",
     "generate_commit_id",
 ]

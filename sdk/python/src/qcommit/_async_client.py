@@ -2,41 +2,54 @@
 
 import functools
 import math
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Literal, Self
 
 from ._call import MAX_SMALL_SIZE, Call, StreamClass
 from ._credentials import Credentials, TLSConfig
-from ._cursor import Position, format_cursor
+from ._cursor import Position
 from ._delete_prefix import delete_pages
 from ._dispatcher import Dispatcher
 from ._dispatcher_pool import DispatcherPool
-from ._errors import InvalidArgumentError, NotFoundError
+from ._errors import InvalidArgumentError
 from ._executor import Executor
 from ._fanout import create_flush_call, flush_partitions, list_sessions
-from ._payload import compress_messages
-from ._results import CommitResult, DeletePrefixResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
+from ._results import (
+    ChangePage,
+    CommitResult,
+    DeletePrefixResult,
+    ListPage,
+    ReadPage,
+    SessionStat,
+    SessionSummary,
+    convert_commit,
+    convert_page,
+    convert_stat,
+)
 from ._validation import (
     check_commit_id,
     check_control_characters,
+    check_flag,
     check_limit,
     check_messages,
-    check_metadata,
+    check_positive,
     check_seconds,
     check_session_id,
     check_text,
     check_timeout,
     check_unsigned,
-    create_type_error,
     parse_endpoints,
     parse_list_cursor,
 )
+from ._watch import watch_changes, watch_session
+from ._writer import AsyncWriter
+from ._writer_buffer import WriterLimits
+from ._writes import add_writer_options, create_commit_call, create_delete_call, create_options
 from .v1 import sessions_pb2 as pb
 
 DEFAULT_TIMEOUT = 30.0
 _MAX_WAIT = 60.0
-_WATCH_POLL_DURATION = 20.0
-_MAX_DELETE_CURSOR_SIZE = 1 << 20
+_MAX_CURSOR_SIZE = 1 << 20
 # A read of at most this many messages is expected to fit in MAX_SMALL_SIZE.
 _MAX_SMALL_READ_COUNT = 32
 _DEFAULT_LIST_LIMIT = 1000
@@ -84,34 +97,66 @@ class AsyncClient:
         truncate_from: int | None = None,
         trim_before: int | None = None,
         metadata: bytes | None = None,
+        acquire_writer: bool = False,
+        writer_epoch: int | None = None,
+        sequence: int | None = None,
+        close: bool = False,
+        ttl: float | None = None,
         timeout: float | None = None,
     ) -> CommitResult:
         """Truncate, append and trim atomically. Return when two replicas have synced the change.
 
         `expected_version` 0 requires that the session does not exist. If the task is canceled,
         the commit may still take effect. `metadata`, a JSON value, replaces that of the session, and b"" clears it.
+        docs/writers.md defines the options from `acquire_writer` to `ttl`, which the writer object combines.
         """
         check_session_id(session_id)
         if commit_id is not None:
             check_commit_id(commit_id)
         messages, size = check_messages(messages)
-        size += 4 * len(messages)
-        request = None
-        if expected_version is not None or truncate_from is not None or trim_before is not None:
-            request = _create_commit_options(expected_version, truncate_from, trim_before)
-        if metadata is not None:
-            request = request or pb.Request()
-            request.commit.metadata = check_metadata(metadata)
-            size += len(metadata)
-        stream_class = StreamClass.SMALL
-        if size >= MAX_SMALL_SIZE:
-            stream_class = StreamClass.LARGE_WRITES
-            if payload := compress_messages(messages):
-                request = request or pb.Request()
-                request.commit.payload, messages, size = payload, (), len(payload)
-        call = Call(request, session_id, self._get_timeout(timeout), stream_class, True, commit_id, messages, size)
-        result = (await self._executor.execute_call(call)).commit
-        return CommitResult(result.version, result.first_index, result.next_index, convert_time(result.commit_time))
+        options = create_options(expected_version, truncate_from, trim_before, metadata, close, ttl)
+        if acquire_writer is not False or writer_epoch is not None or sequence is not None:
+            options = add_writer_options(options, acquire_writer, writer_epoch, sequence)
+        call = create_commit_call(session_id, messages, size, options, self._get_timeout(timeout), commit_id)
+        return convert_commit((await self._executor.execute_call(call)).commit)
+
+    async def acquire_writer(
+        self,
+        session_id: str,
+        messages: Sequence[bytes] = (),
+        *,
+        commit_id: str | None = None,
+        expected_version: int | None = None,
+        truncate_from: int | None = None,
+        trim_before: int | None = None,
+        metadata: bytes | None = None,
+        ttl: float | None = None,
+        max_in_flight_count: int = 4,
+        max_buffered_bytes: int = 4 << 20,
+        timeout: float | None = None,
+    ) -> AsyncWriter:
+        """Commit with `acquire_writer`, which fences the session's previous writer, and return the new one.
+
+        `timeout` also bounds each commit of the writer.
+        """
+        limits = WriterLimits(
+            check_positive("max_in_flight_count", max_in_flight_count),
+            check_positive("max_buffered_bytes", max_buffered_bytes),
+            self._get_timeout(timeout),
+        )
+        acquisition = await self.commit(
+            session_id,
+            messages,
+            commit_id=commit_id,
+            expected_version=expected_version,
+            truncate_from=truncate_from,
+            trim_before=trim_before,
+            metadata=metadata,
+            acquire_writer=True,
+            ttl=ttl,
+            timeout=timeout,
+        )
+        return AsyncWriter(self._executor, session_id, acquisition, limits)
 
     async def delete(
         self,
@@ -119,15 +164,13 @@ class AsyncClient:
         *,
         commit_id: str | None = None,
         expected_version: int | None = None,
+        writer_epoch: int | None = None,
         timeout: float | None = None,
     ) -> bool:
         """Delete the session. Return False if it did not exist."""
         check_session_id(session_id)
         check_commit_id(commit_id)
-        request = pb.Request(delete=pb.DeleteRequest(session_id=session_id))
-        if expected_version is not None:
-            request.delete.expected_version = check_unsigned("expected_version", expected_version)
-        call = Call(request, session_id, self._get_timeout(timeout), is_write=True, commit_id=commit_id)
+        call = create_delete_call(session_id, expected_version, writer_epoch, self._get_timeout(timeout), commit_id)
         return (await self._executor.execute_call(call)).delete.deleted
 
     async def delete_prefix(
@@ -139,10 +182,9 @@ class AsyncClient:
         that error's, or the `start_cursor` of a dry run. `timeout` applies to each page of 1,000 sessions.
         """
         check_text("prefix", prefix)
-        if not isinstance(dry_run, bool):
-            raise create_type_error("dry_run", dry_run, "bool")
+        check_flag("dry_run", dry_run)
         if cursor is not None:
-            check_text("cursor", cursor, _MAX_DELETE_CURSOR_SIZE)
+            check_text("cursor", cursor, _MAX_CURSOR_SIZE)
         return await delete_pages(self._executor, prefix, cursor or "", dry_run, self._get_timeout(timeout))
 
     async def read(
@@ -179,14 +221,7 @@ class AsyncClient:
             # The dispatcher repeats the read on the other stream if it exceeds the limit.
             stream_class, read.size_limit = StreamClass.SMALL, MAX_SMALL_SIZE
         call = Call(pb.Request(read=read), session_id, self._get_timeout(timeout) + wait, stream_class)
-        page = (await self._executor.execute_call(call)).read
-        result = ReadPage(
-            page.messages[:], page.first_index, page.next_index, page.version, page.has_more, page.rewrite_version
-        )
-        result.cluster_id = page.cluster_id
-        if with_commit_times:
-            result.commit_times = [convert_time(commit_time) for commit_time in page.commit_times]
-        return result
+        return convert_page((await self._executor.execute_call(call)).read, with_commit_times)
 
     async def read_pages(
         self,
@@ -215,7 +250,7 @@ class AsyncClient:
                 return
             page = await position.receive_page(read_page(from_index=position.next_index, limit=remaining_count))
 
-    async def watch(
+    def watch(
         self,
         session_id: str,
         *,
@@ -223,50 +258,49 @@ class AsyncClient:
         last_count: int | None = None,
         limit: int | None = None,
         with_commit_times: bool = False,
+        with_metadata: bool = False,
+        with_truncations: bool = False,
         timeout: float | None = None,
-    ) -> AsyncIterator[ReadPage]:
-        """Yield nonempty pages like `read_pages`, and then each new commit's messages. Wait for a missing session.
+    ) -> AsyncGenerator[ReadPage, None]:
+        """Yield pages like `read_pages`, and then each new commit's messages, until the session is closed.
 
-        To resume, pass the last page's `cursor`, which replaces `last_count`.
+        It waits for a missing session. To resume, pass the last page's `cursor`, which replaces `last_count`.
+        A page is empty only if it reports `closed`, `metadata` or `truncated`.
         """
         check_session_id(session_id)
+        read = pb.ReadRequest(
+            session_id=session_id,
+            limit=check_limit(limit),
+            with_commit_times=bool(with_commit_times),
+            with_metadata=check_flag("with_metadata", with_metadata),
+            with_truncations=check_flag("with_truncations", with_truncations),
+        )
         position = Position(session_id)
         if cursor is not None and cursor != "":
             position.apply_cursor(cursor)
-            last_count = None
-        read_page = functools.partial(self.read, session_id, with_commit_times=with_commit_times, timeout=timeout)
-        read = read_page(from_index=position.next_index, last_count=last_count, limit=limit)
-        while True:
-            try:
-                page = await position.receive_page(read)
-            except NotFoundError:
-                # Every message of a session that is created later is new.
-                position.rewrite_version = position.next_index = 0
-                read = read_page(limit=limit, after_version=0, wait=_WATCH_POLL_DURATION)
-                continue
-            version, wait = page.version, 0.0 if page.has_more else _WATCH_POLL_DURATION
-            if limit is not None:
-                limit -= len(page.messages)
-            if page.messages:
-                page.cursor = format_cursor(session_id, page)
-                yield page
-            if limit == 0:
-                return
-            read = read_page(from_index=position.next_index, limit=limit, after_version=version, wait=wait)
+        elif last_count is not None:
+            read.last_count = check_unsigned("last_count", last_count)
+        return watch_session(self._executor, read, position, self._get_timeout(timeout))
+
+    def watch_prefix(
+        self, prefix: str, *, cursor: str | None = None, skip_existing: bool = False, timeout: float | None = None
+    ) -> AsyncGenerator[ChangePage, None]:
+        """Yield the changes of the sessions whose ID starts with `prefix`, also deletes. A page can be empty.
+
+        Without a `cursor`, it starts with the existing sessions, or with `skip_existing` at its first page.
+        """
+        request = pb.WatchPrefixRequest(
+            prefix=check_text("prefix", prefix),
+            cursor="" if cursor is None else check_text("cursor", cursor, _MAX_CURSOR_SIZE),
+            skip_existing=check_flag("skip_existing", skip_existing),
+        )
+        return watch_changes(self._executor, request, self._get_timeout(timeout))
 
     async def stat(self, session_id: str, *, timeout: float | None = None) -> SessionStat:
         """Return the session's version, index range and metadata."""
         check_session_id(session_id)
         call = Call(pb.Request(stat=pb.StatRequest(session_id=session_id)), session_id, self._get_timeout(timeout))
-        stat = (await self._executor.execute_call(call)).stat
-        return SessionStat(
-            stat.version,
-            stat.first_index,
-            stat.next_index,
-            convert_time(stat.update_time),
-            stat.flushed,
-            stat.metadata or None,
-        )
+        return convert_stat((await self._executor.execute_call(call)).stat)
 
     async def list(
         self,
@@ -315,16 +349,3 @@ class AsyncClient:
 
     def _get_timeout(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else check_timeout(timeout, InvalidArgumentError)
-
-
-def _create_commit_options(
-    expected_version: int | None, truncate_from: int | None, trim_before: int | None
-) -> pb.Request:
-    request = pb.Request()
-    if expected_version is not None:
-        request.commit.expected_version = check_unsigned("expected_version", expected_version)
-    if truncate_from is not None:
-        request.commit.truncate_from = check_unsigned("truncate_from", truncate_from)
-    if trim_before is not None:
-        request.commit.trim_before = check_unsigned("trim_before", trim_before)
-    return request

@@ -115,6 +115,10 @@ class Call:
     callback: Callable[["Call", pb.Response], None]
     # True if the partition had had no response since a failure.
     is_leader_unconfirmed: bool
+    # Only a WriterCall changes these.
+    writer_epoch = 0
+    sequence = 0
+    has_incomplete_predecessor = False
 
     def __init__(
         self,
@@ -169,14 +173,20 @@ class Call:
             request.age.call_ms = int(max(now - self.first_send_time, wall_time - self.first_send_wall_time) * 1000)
             request.age.connection_ms = int((now - self.stream.start_time) * 1000)
         if self.messages is not None:
-            commit = request.commit
+            commit = self._get_commit(request)
             commit.session_id = self.session_id
             commit.commit_id = self.commit_id
             commit.messages.extend(self.messages)
         elif self.is_write:
-            request.delete.commit_id = self.commit_id
+            self._get_delete(request).commit_id = self.commit_id
         if self.preceding_commit_ids:
             request.preceding_commit_ids.extend(self.preceding_commit_ids)
+
+    def _get_commit(self, request: pb.Request) -> pb.CommitRequest:
+        return request.commit
+
+    def _get_delete(self, request: pb.Request) -> pb.DeleteRequest:
+        return request.delete
 
     def remove_size_limit(self) -> bool:
         """Turn a small read into a large one. Return False for any other call."""
@@ -196,11 +206,11 @@ class Call:
         """Return the exception for a call that ends with `error`."""
         if not self.is_outcome_unknown or self._is_conclusive(error):
             return create_exception(error)
-        advice = "read the session to resolve" if error.is_expired else "retry with"
-        exception = OutcomeUnknownError(
-            f"the change may have taken effect; {advice} commit_id {self.commit_id!r}: {error.message}"
-        )
-        exception.commit_id, exception.is_expired = self.commit_id, error.is_expired
+        is_fenced = error.is_fenced or error.code == pb.ERROR_CODE_WRITER_FENCED
+        advice = "read the session to resolve" if error.is_expired or is_fenced else "retry with"
+        name = f"sequence {self.sequence}" if self.sequence else f"commit_id {self.commit_id!r}"
+        exception = OutcomeUnknownError(f"the change may have taken effect; {advice} {name}: {error.message}")
+        exception.commit_id, exception.is_expired, exception.is_fenced = self.commit_id, error.is_expired, is_fenced
         return exception
 
     def create_timeout_error(self, partition_error: pb.Error | None) -> pb.Error:
@@ -216,8 +226,24 @@ class Call:
 
     def _is_conclusive(self, error: pb.Error) -> bool:
         """Report whether no attempt has taken effect and none still can, however long it is delayed."""
-        if error.code == pb.ERROR_CODE_VERSION_CONFLICT and self.request is not None:
-            expected_version = max(self.request.commit.expected_version, self.request.delete.expected_version)
+        if error.code == pb.ERROR_CODE_SESSION_CLOSED:
+            return self.writer_epoch > 0
+        if error.code == pb.ERROR_CODE_WRITER_FENCED:
+            return self.sequence == 0
+        if error.code == pb.ERROR_CODE_VERSION_CONFLICT and (request := self.request) is not None:
+            expected_version = max(
+                self._get_commit(request).expected_version, self._get_delete(request).expected_version
+            )
             return expected_version > 0 and (error.current_version > expected_version or error.current_version == 0)
         # Without `is_expired`, the refusal lasts only until the other request leaves the deduplication window.
         return error.code == pb.ERROR_CODE_COMMIT_ID_REUSED and error.is_expired
+
+
+class WriterCall(Call):
+    """A write with a field of docs/writers.md. A node of 0.4.0 would ignore that, but refuses these operations."""
+
+    def _get_commit(self, request: pb.Request) -> pb.CommitRequest:
+        return request.commit_v3
+
+    def _get_delete(self, request: pb.Request) -> pb.DeleteRequest:
+        return request.delete_v2

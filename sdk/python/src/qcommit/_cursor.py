@@ -9,14 +9,18 @@ from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
 from ._results import ReadPage
 from ._validation import check_session_id, check_text
 
-_CURSOR_PATTERN = re.compile(r"w1-([0-9a-f]{16})-(0(?=-0)|[1-9][0-9]{0,15})-(0|[1-9][0-9]{0,15})(?:-([0-9a-f]{16}))?")
+_CURSOR_PATTERN = re.compile(
+    r"w1-([0-9a-f]{16})-(0(?=-0)|[1-9][0-9]{0,15})-(0|[1-9][0-9]{0,15})(?:-([0-9a-f]{16}))?(?:-v([1-9][0-9]{0,15}))?"
+)
 
 
 def format_cursor(session_id: str, page: ReadPage) -> str:
     """Return the position after `page`, from which any watch of the session can resume."""
     check_session_id(session_id)
     cursor = f"w1-{hash_session_id(session_id):016x}-{page.rewrite_version}-{page.next_index}"
-    return f"{cursor}-{page.cluster_id:016x}" if page.cluster_id else cursor
+    if page.cluster_id:
+        cursor = f"{cursor}-{page.cluster_id:016x}"
+    return f"{cursor}-v{page.known_version}" if page.known_version else cursor
 
 
 @dataclass(slots=True)
@@ -30,6 +34,7 @@ class Position:
     rewrite_version: int | None = None
     next_index: int | None = None
     cluster_id: int = 0
+    known_version: int = 0
 
     def apply_cursor(self, cursor: str) -> None:
         match = _CURSOR_PATTERN.fullmatch(check_text("cursor", cursor))
@@ -39,15 +44,25 @@ class Position:
             raise InvalidArgumentError(f"cursor {cursor!r} belongs to another session than {self.session_id!r}")
         self.rewrite_version, self.next_index = int(match[2]), int(match[3])
         self.cluster_id = int(match[4] or "0", 16)
+        self.known_version = int(match[5] or match[2])
 
     async def receive_page(self, read: Awaitable[ReadPage]) -> ReadPage:
         """Move behind the result of `read`, or raise `HistoryChangedError` if it does not continue the last page."""
         try:
             page = await read
         except NotFoundError:
-            if not self.rewrite_version:
-                raise
+            self.record_absence()
+            raise
+        self.record_page(page)
+        return page
+
+    def record_absence(self) -> None:
+        """Every message of a session that is created later is new."""
+        if self.rewrite_version:
             raise HistoryChangedError(f"session {self.session_id!r} was deleted") from None
+        self.rewrite_version = self.next_index = 0
+
+    def record_page(self, page: ReadPage) -> None:
         if self.cluster_id and page.cluster_id not in (0, self.cluster_id):
             raise HistoryChangedError(
                 f"session {self.session_id!r} was restored or replaced: "
@@ -55,7 +70,8 @@ class Position:
             )
         self.cluster_id = page.cluster_id or self.cluster_id
         if self.next_index is not None:
-            if self.rewrite_version not in (0, page.rewrite_version) or page.first_index < self.next_index:
+            is_rewritten = self.rewrite_version not in (0, page.rewrite_version) or page.first_index < self.next_index
+            if is_rewritten and not page.truncated:
                 raise HistoryChangedError(
                     f"session {self.session_id!r} was truncated, recreated or restored "
                     f"at version {page.rewrite_version}"
@@ -65,4 +81,4 @@ class Position:
                     f"messages {self.next_index} to {page.first_index - 1} of session {self.session_id!r} were trimmed"
                 )
         self.rewrite_version, self.next_index = page.rewrite_version, page.next_index
-        return page
+        self.known_version = page.known_version or page.rewrite_version

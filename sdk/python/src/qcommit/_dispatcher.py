@@ -12,6 +12,7 @@ from ._interruption import detect_interruption
 from ._queue import CallQueue
 from ._router import Partition, Router
 from ._stream import StreamPool
+from ._subscription import SubscriptionMonitor
 from .v1 import sessions_pb2 as pb
 
 _SWEEP_INTERVAL = 0.025
@@ -29,6 +30,7 @@ class Dispatcher:
         self._pool = StreamPool(loop, credentials, self._handle_announcement, self.handle_interruption)
         self.router = Router(endpoints, self._pool, self._resume_queues, self._fail_waiting_calls)
         self._failover = Failover(self.router, self._pool, self._resume_queues)
+        self.subscription_monitor = SubscriptionMonitor(self._pool, self.router, self._failover)
         # The incomplete calls by their `queue_key`. A call needs no queue while it is the only one with
         # its key, and its first attempt is in flight.
         self._queues: dict[object, Call | CallQueue] = {}
@@ -63,7 +65,7 @@ class Dispatcher:
         if is_idle:
             # The machine may have been cloned from a snapshot in the meantime.
             self._commit_ids = generate_commit_ids()
-        if call.is_write and not call.commit_id:
+        if call.is_write and not call.commit_id and not call.sequence:
             call.commit_id = next(self._commit_ids)
         key, partition = call.queue_key, self.router.find_partition(call.session_hash)
         if key not in self._queues and partition.leader and not partition.failure_count:
@@ -204,6 +206,8 @@ class Dispatcher:
             self._advance_queue(queue)
 
     def _handle_error(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
+        if error.code == pb.ERROR_CODE_SEQUENCE_GAP and call.has_incomplete_predecessor:
+            error = pb.Error(code=pb.ERROR_CODE_OUT_OF_ORDER)
         # A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
         is_blocked_commit = error.code == pb.ERROR_CODE_OUT_OF_ORDER and call.messages is not None
         if is_blocked_commit and queue.last_error and is_backpressure(queue.last_error):
@@ -293,6 +297,7 @@ class Dispatcher:
             for partition in self.router.find_partitions(route):
                 self._failover.confirm_leader(partition, address)
                 self._move_overdue_calls(partition, time.monotonic())
+                self.subscription_monitor.end_at_former_leaders(partition)
 
     def _move_overdue_calls(self, partition: Partition, now: float) -> None:
         """Send the attempts at former leaders to the confirmed leader, if one of them is overdue.

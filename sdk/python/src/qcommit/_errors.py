@@ -37,6 +37,20 @@ class CommitIDReusedError(QCommitError):
     """The commit ID was used with other content."""
 
 
+class WriterFencedError(QCommitError):
+    """`writer_epoch` has ended, because another writer was acquired or the session was deleted."""
+
+
+class SessionClosedError(QCommitError):
+    """The session is closed, so it accepts no messages and no new writer."""
+
+
+class SequenceGapError(QCommitError):
+    """The session accepts `expected_sequence` next."""
+
+    expected_sequence: int = 0
+
+
 class BufferFullError(QCommitError):
     """The cluster rejected the write until the timeout. `retry_after` is its suggested delay in seconds."""
 
@@ -59,10 +73,12 @@ class OutcomeUnknownError(QCommitError):
     """The write may have taken effect. Repeat it with `commit_id` to resolve the outcome.
 
     If `is_expired`, the ID is older than the deduplication window and only a read can resolve it.
+    If `is_fenced`, the writer's epoch has ended meanwhile, and the same holds.
     """
 
     commit_id: str = ""
     is_expired: bool = False
+    is_fenced: bool = False
 
 
 class IncompleteDeleteError(OutcomeUnknownError):
@@ -87,6 +103,9 @@ _EXCEPTION_TYPES: dict[int, type[QCommitError]] = {
     pb.ERROR_CODE_NOT_FOUND: NotFoundError,
     pb.ERROR_CODE_VERSION_CONFLICT: VersionConflictError,
     pb.ERROR_CODE_COMMIT_ID_REUSED: CommitIDReusedError,
+    pb.ERROR_CODE_WRITER_FENCED: WriterFencedError,
+    pb.ERROR_CODE_SESSION_CLOSED: SessionClosedError,
+    pb.ERROR_CODE_SEQUENCE_GAP: SequenceGapError,
     pb.ERROR_CODE_BUFFER_FULL: BufferFullError,
     pb.ERROR_CODE_STORE_UNAVAILABLE: StoreUnavailableError,
     pb.ERROR_CODE_DATA_LOSS: DataLossError,
@@ -99,6 +118,8 @@ def create_exception(error: pb.Error) -> QCommitError:
     exception = _EXCEPTION_TYPES.get(error.code, QCommitError)(error.message)
     if isinstance(exception, VersionConflictError):
         exception.current_version = error.current_version
+    elif isinstance(exception, SequenceGapError):
+        exception.expected_sequence = error.expected_sequence
     elif isinstance(exception, BufferFullError):
         exception.retry_after = error.retry_after_ms / 1000
     return exception
@@ -111,7 +132,7 @@ def is_overload(error: pb.Error) -> bool:
 
 def is_leader_error(error: pb.Error) -> bool:
     """Report whether another replica should be tried."""
-    return error.code in LEADER_ERROR_CODES and not is_overload(error) and not error.is_expired
+    return error.code in LEADER_ERROR_CODES and not (is_overload(error) or error.is_expired or error.is_fenced)
 
 
 def is_backpressure(error: pb.Error) -> bool:

@@ -11,6 +11,7 @@ from ._dispatcher_pool import DispatcherPool
 from ._errors import UnavailableError
 from ._loop_thread import LoopThread, WakeupChain, call_unless_closed
 from ._process import get_process
+from ._subscription import Subscription
 from .v1 import sessions_pb2 as pb
 
 _T = TypeVar("_T")
@@ -57,8 +58,25 @@ class Executor:
         self, function: Callable[[Dispatcher, *_Arguments], Coroutine[Any, Any, _T]], *arguments: *_Arguments
     ) -> _T:
         """Run `function` on the loop of the caller's dispatcher."""
-        dispatcher = self.dispatchers.get_dispatcher(self._get_caller_loop())
+        dispatcher = self.get_dispatcher()
         return await self.run_coroutine(function(dispatcher, *arguments), dispatcher.loop)
+
+    def get_dispatcher(self) -> Dispatcher:
+        """Return the dispatcher that executes the caller's next call."""
+        return self.dispatchers.get_dispatcher(self._get_caller_loop())
+
+    async def wait_for_push(self, subscription: Subscription) -> None:
+        """Return at the latest when `subscription` has a push or has ended."""
+        loop = asyncio.get_running_loop()
+        future = loop.create_future()
+
+        def wake_caller() -> None:
+            if not future.done():
+                future.set_result(None)
+
+        is_local = loop is subscription.loop
+        if subscription.set_waiter(wake_caller if is_local else lambda: call_unless_closed(loop, wake_caller)):
+            await future
 
     async def close(self) -> None:
         for loop in self.dispatchers.close():
@@ -72,7 +90,7 @@ class Executor:
     async def run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
         if loop is asyncio.get_running_loop():
             return await coroutine
-        return await get_process().get_loop_thread().await_coroutine(coroutine)
+        return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, loop))
 
     async def _execute_in_background(self, dispatcher: Dispatcher, call: Call) -> pb.Response:
         loop, loop_thread = asyncio.get_running_loop(), get_process().get_loop_thread()
@@ -113,6 +131,12 @@ class BlockingExecutor(Executor):
             post_callback(WakeupChain.release_next_lock, chain)
             raise
         return future.get_response()
+
+    async def wait_for_push(self, subscription: Subscription) -> None:
+        arrival = threading.Lock()
+        arrival.acquire()
+        if subscription.set_waiter(arrival.release):
+            arrival.acquire()
 
     def _get_caller_loop(self) -> asyncio.AbstractEventLoop:
         return _get_other_loop_thread().loop

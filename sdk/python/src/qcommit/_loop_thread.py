@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import threading
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from typing import Any, TypeVar, TypeVarTuple
 
 _T = TypeVar("_T")
@@ -68,10 +68,6 @@ class LoopThread:
             raise
         finally:
             self._waking_thread_ids.discard(thread_id)
-
-    async def await_coroutine(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
-        """Run `coroutine` on this loop without blocking the caller's loop."""
-        return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, self.loop))
 
     def _run_callbacks(self) -> None:
         self._is_wakeup_pending = False

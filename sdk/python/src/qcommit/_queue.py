@@ -20,6 +20,7 @@ class CallQueue:
     2. All attempts in flight are on one stream, in call order, so that refusal is rare.
     3. After a refusal, nothing is sent until no attempt is in flight. The queue then starts again
        from its first call.
+    4. A write with a sequence has no commit ID, so only the next sequence of its epoch can follow it in flight.
     """
 
     in_flight_count = 0
@@ -93,12 +94,17 @@ class CallQueue:
     def _set_preceding_commit_ids(self, call: Call) -> bool:
         """Name the writes whose acceptance proves that of all sent calls. Return False if they are too many."""
         commit_ids: list[str] = []
+        call.preceding_commit_ids = commit_ids
+        if call.sequence:
+            call.has_incomplete_predecessor = bool(self._sent_calls)
         for preceding in reversed(self._sent_calls):
+            if preceding.sequence:
+                is_next = (call.writer_epoch, call.sequence) == (preceding.writer_epoch, preceding.sequence + 1)
+                return is_next and not commit_ids
             if len(commit_ids) == _MAX_PRECEDING_COMMIT_ID_COUNT:
                 return False
             commit_ids.append(preceding.commit_id)
             # A caller's ID may be a replay, which proves nothing about earlier calls.
             if not preceding.has_caller_commit_id:
                 break
-        call.preceding_commit_ids = commit_ids
         return True

@@ -1,6 +1,7 @@
 """The batches and attempts on one connection, and the pool of such streams."""
 
 import asyncio
+import math
 import os
 import time
 from collections.abc import Callable, Sequence
@@ -14,6 +15,7 @@ from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
 from ._interruption import detect_interruption
 from ._process import get_process
 from ._resolver import Resolver
+from ._subscription import Subscription
 from .v1 import sessions_pb2 as pb
 
 # A batch of this many requests is sent before the loop iteration ends, so that the node works on it
@@ -56,6 +58,8 @@ class Stream:
         self._on_routes = on_routes
         # Each attempt has a new ID, so a response to an abandoned one matches nothing. They are sent in that order.
         self._attempts: dict[int, Call] = {}
+        self.subscriptions: dict[int, Subscription] = {}
+        self._unsent_canceled_ids: list[int] = []
         self._last_id = 0
         self._last_sent_id = 0
         # The first hash of each route that is in `_unsent_watches`, or sent and not yet announced.
@@ -98,6 +102,13 @@ class Stream:
             error = pb.Error(code=pb.ERROR_CODE_OUTCOME_UNKNOWN, message=error.message)
         call.callback(call, pb.Response(error=error))
 
+    def cancel_subscription(self, attempt_id: int) -> None:
+        if subscription := self.subscriptions.pop(attempt_id, None):
+            subscription.end()
+        self._unsent_canceled_ids.append(attempt_id)
+        if len(self._unsent_canceled_ids) == 1:
+            self._loop.call_soon(self._send_batches)
+
     def watch_route(self, first_hash: int, last_hash: int, addresses: Sequence[str]) -> None:
         """Make sure that the node has a watch for the route."""
         if first_hash not in self._watched_hashes:
@@ -112,7 +123,7 @@ class Stream:
                 connection.has_new_input = False
             self._silence_start, self._is_ping_outstanding = None, False
             self._last_input_time = now
-        if self.failure_time is not None or not self.dial_time or (self.start_time and not self._attempts):
+        if self.failure_time is not None or not self.dial_time or (self.start_time and not self._expects_input()):
             return
         if self._silence_start is None:
             self._silence_start = now
@@ -130,7 +141,7 @@ class Stream:
 
     def is_idle_since(self, start_time: float) -> bool:
         """Return whether the stream is open, and has no attempts and no input since `start_time`."""
-        if not self.start_time or self.failure_time is not None or self._attempts:
+        if not self.start_time or self.failure_time is not None or self._expects_input():
             return False
         return not self._has_new_input() and self._last_input_time < start_time
 
@@ -139,7 +150,7 @@ class Stream:
 
         TCP retransmits their bytes at growing intervals, so it would stay silent for seconds after its node returns.
         """
-        if not self._attempts and self._silence_start is not None and not self._has_new_input():
+        if not self._expects_input() and self._silence_start is not None and not self._has_new_input():
             self.fail_connection(create_unavailable_error(f"no response from {self.address}"))
 
     def fail_connection(self, error: pb.Error) -> None:
@@ -157,6 +168,12 @@ class Stream:
     def close(self) -> None:
         """Close the connection without ending the attempts."""
         self._dialer.close()
+        subscriptions, self.subscriptions = self.subscriptions, {}
+        for subscription in subscriptions.values():
+            subscription.end()
+
+    def _expects_input(self) -> bool:
+        return bool(self._attempts or self.subscriptions)
 
     def _open_connection(self, candidate: Any) -> Connection:
         self.dial_time = self._silence_start = time.monotonic()
@@ -180,7 +197,7 @@ class Stream:
     def _get_ping_interval(self) -> float:
         if not self.start_time:
             return _HANDSHAKE_TIMEOUT
-        timeout = min(call.timeout - call.get_wait_duration() for call in self._attempts.values())
+        timeout = min((call.timeout - call.get_wait_duration() for call in self._attempts.values()), default=math.inf)
         return min(max(timeout / 4, _MIN_PING_INTERVAL), _MAX_PING_INTERVAL)
 
     @detect_interruption
@@ -195,6 +212,9 @@ class Stream:
             routes = pb.Routes(routes=self._unsent_watches, has_gateways=self._pool.has_gateways)
             self._unsent_watches = []
             self._connection.send_frame(pb.RequestBatch(watched_routes=routes).SerializeToString())
+        if self._unsent_canceled_ids and self._connection.is_writable():
+            canceled_ids, self._unsent_canceled_ids = self._unsent_canceled_ids, []
+            self._connection.send_frame(pb.RequestBatch(canceled_ids=canceled_ids).SerializeToString())
         while self._last_sent_id < self._last_id and self._connection.is_writable():
             self._connection.send_frame(self._encode_batch())
 
@@ -219,13 +239,29 @@ class Stream:
             self._send_batches()
         for response in batch.responses:
             call = self._attempts.pop(response.id, None)
+            if response.is_subscribed:
+                if isinstance(call, Subscription):
+                    call.start(response.id)
+                else:
+                    self.cancel_subscription(response.id)
             if call:
                 call.attempt_id = 0
                 call.callback(call, response)
+        if self.subscriptions:
+            self._handle_pushes(batch)
         if self._watched_hashes:
             for route in batch.announced_routes:
                 self._watched_hashes.discard(route.first_hash)
                 self._pool.on_announcement(self.address, route)
+
+    def _handle_pushes(self, batch: pb.ResponseBatch) -> None:
+        for push in batch.pushes:
+            for attempt_id in push.ids:
+                if subscription := self.subscriptions.get(attempt_id):
+                    subscription.add_push(push)
+        for attempt_id in batch.ended_ids:
+            if subscription := self.subscriptions.pop(attempt_id, None):
+                subscription.end()
 
     def _report_routes(self, result: pb.Routes | pb.Error) -> None:
         on_routes, self._on_routes = self._on_routes, None
@@ -286,6 +322,9 @@ class StreamPool:
         if stream is not None and stream.failure_time is not None and now - stream.failure_time < _REDIAL_DELAY:
             return None
         return self.get_stream(address, StreamClass.SMALL)
+
+    def list_subscriptions(self) -> list[Subscription]:
+        return [subscription for stream in self._streams.values() for subscription in stream.subscriptions.values()]
 
     def remove_streams(self) -> list[Stream]:
         streams, self._streams = self._streams, {}

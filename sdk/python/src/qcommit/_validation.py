@@ -147,3 +147,24 @@ def parse_list_cursor(cursor: str, is_recent: bool) -> str:
         raise InvalidArgumentError(f"cursor is {cursor[:100]!r}; expected the cursor of a list with this order")
     check_control_characters("cursor", sort_key)
     return sort_key
+
+
+def check_flag(name: str, value: object) -> bool:
+    if not isinstance(value, bool):
+        raise create_type_error(name, value, "bool")
+    return value
+
+
+def check_positive(name: str, value: object) -> int:
+    number = check_unsigned(name, value)
+    if number == 0:
+        raise InvalidArgumentError(f"{name} is 0; expected a positive integer")
+    return number
+
+
+def check_ttl(ttl: object) -> int:
+    """Return milliseconds, rounded up so that a session never expires early."""
+    seconds = check_seconds("ttl", ttl)
+    if not 0 <= seconds < 1 << 50:
+        raise InvalidArgumentError(f"ttl is {ttl}; expected 0 or a positive, finite number of seconds")
+    return math.ceil(seconds * 1000)

@@ -29,6 +29,9 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_NOT_LEADER: _ClassVar[ErrorCode]
     ERROR_CODE_DATA_LOSS: _ClassVar[ErrorCode]
     ERROR_CODE_OUT_OF_ORDER: _ClassVar[ErrorCode]
+    ERROR_CODE_WRITER_FENCED: _ClassVar[ErrorCode]
+    ERROR_CODE_SESSION_CLOSED: _ClassVar[ErrorCode]
+    ERROR_CODE_SEQUENCE_GAP: _ClassVar[ErrorCode]
 LIST_ORDER_UNSPECIFIED: ListOrder
 LIST_ORDER_RECENT: ListOrder
 ERROR_CODE_UNSPECIFIED: ErrorCode
@@ -46,9 +49,12 @@ ERROR_CODE_OUTCOME_UNKNOWN: ErrorCode
 ERROR_CODE_NOT_LEADER: ErrorCode
 ERROR_CODE_DATA_LOSS: ErrorCode
 ERROR_CODE_OUT_OF_ORDER: ErrorCode
+ERROR_CODE_WRITER_FENCED: ErrorCode
+ERROR_CODE_SESSION_CLOSED: ErrorCode
+ERROR_CODE_SEQUENCE_GAP: ErrorCode
 
 class CommitRequest(_message.Message):
-    __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload", "metadata")
+    __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload", "metadata", "acquire_writer", "writer_epoch", "sequence", "close", "ttl_ms", "original_time")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     COMMIT_ID_FIELD_NUMBER: _ClassVar[int]
@@ -57,6 +63,12 @@ class CommitRequest(_message.Message):
     TRIM_BEFORE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
+    ACQUIRE_WRITER_FIELD_NUMBER: _ClassVar[int]
+    WRITER_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    CLOSE_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    ORIGINAL_TIME_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     messages: _containers.RepeatedScalarFieldContainer[bytes]
     commit_id: str
@@ -65,31 +77,43 @@ class CommitRequest(_message.Message):
     trim_before: int
     payload: bytes
     metadata: bytes
-    def __init__(self, session_id: _Optional[str] = ..., messages: _Optional[_Iterable[bytes]] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., truncate_from: _Optional[int] = ..., trim_before: _Optional[int] = ..., payload: _Optional[bytes] = ..., metadata: _Optional[bytes] = ...) -> None: ...
+    acquire_writer: bool
+    writer_epoch: int
+    sequence: int
+    close: bool
+    ttl_ms: int
+    original_time: int
+    def __init__(self, session_id: _Optional[str] = ..., messages: _Optional[_Iterable[bytes]] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., truncate_from: _Optional[int] = ..., trim_before: _Optional[int] = ..., payload: _Optional[bytes] = ..., metadata: _Optional[bytes] = ..., acquire_writer: _Optional[bool] = ..., writer_epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., close: _Optional[bool] = ..., ttl_ms: _Optional[int] = ..., original_time: _Optional[int] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
-    __slots__ = ("version", "first_index", "next_index", "commit_time")
+    __slots__ = ("version", "first_index", "next_index", "commit_time", "writer_epoch", "duplicate")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIME_FIELD_NUMBER: _ClassVar[int]
+    WRITER_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
     version: int
     first_index: int
     next_index: int
     commit_time: int
-    def __init__(self, version: _Optional[int] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., commit_time: _Optional[int] = ...) -> None: ...
+    writer_epoch: int
+    duplicate: bool
+    def __init__(self, version: _Optional[int] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., commit_time: _Optional[int] = ..., writer_epoch: _Optional[int] = ..., duplicate: _Optional[bool] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("session_id", "commit_id", "expected_version", "ignores_appends")
+    __slots__ = ("session_id", "commit_id", "expected_version", "ignores_appends", "writer_epoch")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_ID_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_VERSION_FIELD_NUMBER: _ClassVar[int]
     IGNORES_APPENDS_FIELD_NUMBER: _ClassVar[int]
+    WRITER_EPOCH_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     commit_id: str
     expected_version: int
     ignores_appends: bool
-    def __init__(self, session_id: _Optional[str] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., ignores_appends: _Optional[bool] = ...) -> None: ...
+    writer_epoch: int
+    def __init__(self, session_id: _Optional[str] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., ignores_appends: _Optional[bool] = ..., writer_epoch: _Optional[int] = ...) -> None: ...
 
 class DeleteResponse(_message.Message):
     __slots__ = ("deleted",)
@@ -138,7 +162,7 @@ class WatchTicketResponse(_message.Message):
     def __init__(self, ticket: _Optional[str] = ..., expiry_time: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("session_id", "from_index", "last_count", "limit", "after_version", "wait_ms", "size_limit", "accepts_payloads", "with_commit_times")
+    __slots__ = ("session_id", "from_index", "last_count", "limit", "after_version", "wait_ms", "size_limit", "accepts_payloads", "with_commit_times", "push_credit", "with_metadata", "with_truncations", "known_version")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     FROM_INDEX_FIELD_NUMBER: _ClassVar[int]
     LAST_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -148,6 +172,10 @@ class ReadRequest(_message.Message):
     SIZE_LIMIT_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     WITH_COMMIT_TIMES_FIELD_NUMBER: _ClassVar[int]
+    PUSH_CREDIT_FIELD_NUMBER: _ClassVar[int]
+    WITH_METADATA_FIELD_NUMBER: _ClassVar[int]
+    WITH_TRUNCATIONS_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     from_index: int
     last_count: int
@@ -157,10 +185,14 @@ class ReadRequest(_message.Message):
     size_limit: int
     accepts_payloads: bool
     with_commit_times: bool
-    def __init__(self, session_id: _Optional[str] = ..., from_index: _Optional[int] = ..., last_count: _Optional[int] = ..., limit: _Optional[int] = ..., after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ..., size_limit: _Optional[int] = ..., accepts_payloads: _Optional[bool] = ..., with_commit_times: _Optional[bool] = ...) -> None: ...
+    push_credit: int
+    with_metadata: bool
+    with_truncations: bool
+    known_version: int
+    def __init__(self, session_id: _Optional[str] = ..., from_index: _Optional[int] = ..., last_count: _Optional[int] = ..., limit: _Optional[int] = ..., after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ..., size_limit: _Optional[int] = ..., accepts_payloads: _Optional[bool] = ..., with_commit_times: _Optional[bool] = ..., push_credit: _Optional[int] = ..., with_metadata: _Optional[bool] = ..., with_truncations: _Optional[bool] = ..., known_version: _Optional[int] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version", "payloads", "commit_times", "cluster_id")
+    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version", "payloads", "commit_times", "cluster_id", "closed", "metadata", "truncated", "known_version")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -170,6 +202,10 @@ class ReadResponse(_message.Message):
     PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIMES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedScalarFieldContainer[bytes]
     first_index: int
     next_index: int
@@ -179,7 +215,63 @@ class ReadResponse(_message.Message):
     payloads: _containers.RepeatedScalarFieldContainer[bytes]
     commit_times: _containers.RepeatedScalarFieldContainer[int]
     cluster_id: int
-    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., commit_times: _Optional[_Iterable[int]] = ..., cluster_id: _Optional[int] = ...) -> None: ...
+    closed: bool
+    metadata: bytes
+    truncated: bool
+    known_version: int
+    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., commit_times: _Optional[_Iterable[int]] = ..., cluster_id: _Optional[int] = ..., closed: _Optional[bool] = ..., metadata: _Optional[bytes] = ..., truncated: _Optional[bool] = ..., known_version: _Optional[int] = ...) -> None: ...
+
+class WatchPrefixRequest(_message.Message):
+    __slots__ = ("prefix", "cursor", "skip_existing", "push_credit")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    SKIP_EXISTING_FIELD_NUMBER: _ClassVar[int]
+    PUSH_CREDIT_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    cursor: str
+    skip_existing: bool
+    push_credit: int
+    def __init__(self, prefix: _Optional[str] = ..., cursor: _Optional[str] = ..., skip_existing: _Optional[bool] = ..., push_credit: _Optional[int] = ...) -> None: ...
+
+class WatchPrefixResponse(_message.Message):
+    __slots__ = ("changes", "cursor", "deletes_missing")
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    DELETES_MISSING_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[SessionChange]
+    cursor: str
+    deletes_missing: bool
+    def __init__(self, changes: _Optional[_Iterable[_Union[SessionChange, _Mapping]]] = ..., cursor: _Optional[str] = ..., deletes_missing: _Optional[bool] = ...) -> None: ...
+
+class SessionChange(_message.Message):
+    __slots__ = ("session_id", "version", "update_time", "deleted", "first_index", "next_index", "rewrite_version", "closed")
+    SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    UPDATE_TIME_FIELD_NUMBER: _ClassVar[int]
+    DELETED_FIELD_NUMBER: _ClassVar[int]
+    FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    REWRITE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    session_id: str
+    version: int
+    update_time: int
+    deleted: bool
+    first_index: int
+    next_index: int
+    rewrite_version: int
+    closed: bool
+    def __init__(self, session_id: _Optional[str] = ..., version: _Optional[int] = ..., update_time: _Optional[int] = ..., deleted: _Optional[bool] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., rewrite_version: _Optional[int] = ..., closed: _Optional[bool] = ...) -> None: ...
+
+class Push(_message.Message):
+    __slots__ = ("ids", "read", "watch_prefix")
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    ids: _containers.RepeatedScalarFieldContainer[int]
+    read: ReadResponse
+    watch_prefix: WatchPrefixResponse
+    def __init__(self, ids: _Optional[_Iterable[int]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ...) -> None: ...
 
 class StatRequest(_message.Message):
     __slots__ = ("session_id",)
@@ -188,20 +280,30 @@ class StatRequest(_message.Message):
     def __init__(self, session_id: _Optional[str] = ...) -> None: ...
 
 class StatResponse(_message.Message):
-    __slots__ = ("version", "first_index", "next_index", "update_time", "flushed", "metadata")
+    __slots__ = ("version", "first_index", "next_index", "update_time", "flushed", "metadata", "closed", "ttl_ms", "writer_epoch", "sequence", "size_bytes")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
     UPDATE_TIME_FIELD_NUMBER: _ClassVar[int]
     FLUSHED_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    WRITER_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    SIZE_BYTES_FIELD_NUMBER: _ClassVar[int]
     version: int
     first_index: int
     next_index: int
     update_time: int
     flushed: bool
     metadata: bytes
-    def __init__(self, version: _Optional[int] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., update_time: _Optional[int] = ..., flushed: _Optional[bool] = ..., metadata: _Optional[bytes] = ...) -> None: ...
+    closed: bool
+    ttl_ms: int
+    writer_epoch: int
+    sequence: int
+    size_bytes: int
+    def __init__(self, version: _Optional[int] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., update_time: _Optional[int] = ..., flushed: _Optional[bool] = ..., metadata: _Optional[bytes] = ..., closed: _Optional[bool] = ..., ttl_ms: _Optional[int] = ..., writer_epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., size_bytes: _Optional[int] = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("prefix", "cursor", "limit", "order")
@@ -290,7 +392,7 @@ class FlushPartitionResponse(_message.Message):
     def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix", "token_name")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix", "token_name", "commit_v3", "delete_v2", "watch_prefix")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -306,6 +408,9 @@ class Request(_message.Message):
     LIST_PARTITION_V2_FIELD_NUMBER: _ClassVar[int]
     DELETE_PREFIX_FIELD_NUMBER: _ClassVar[int]
     TOKEN_NAME_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_V3_FIELD_NUMBER: _ClassVar[int]
+    DELETE_V2_FIELD_NUMBER: _ClassVar[int]
+    WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -321,7 +426,10 @@ class Request(_message.Message):
     list_partition_v2: ListPartitionRequest
     delete_prefix: DeletePrefixRequest
     token_name: str
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ..., token_name: _Optional[str] = ...) -> None: ...
+    commit_v3: CommitRequest
+    delete_v2: DeleteRequest
+    watch_prefix: WatchPrefixRequest
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ..., token_name: _Optional[str] = ..., commit_v3: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete_v2: _Optional[_Union[DeleteRequest, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixRequest, _Mapping]] = ...) -> None: ...
 
 class WriteAge(_message.Message):
     __slots__ = ("call_ms", "connection_ms")
@@ -342,7 +450,7 @@ class RequestBatch(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ..., canceled_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix", "withholds_credit", "watch_prefix", "is_subscribed")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -352,6 +460,9 @@ class Response(_message.Message):
     FLUSH_PARTITION_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     DELETE_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    WITHHOLDS_CREDIT_FIELD_NUMBER: _ClassVar[int]
+    WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    IS_SUBSCRIBED_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitResponse
     delete: DeleteResponse
@@ -361,19 +472,26 @@ class Response(_message.Message):
     flush_partition: FlushPartitionResponse
     error: Error
     delete_prefix: DeletePrefixResponse
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixResponse, _Mapping]] = ...) -> None: ...
+    withholds_credit: bool
+    watch_prefix: WatchPrefixResponse
+    is_subscribed: bool
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixResponse, _Mapping]] = ..., withholds_credit: _Optional[bool] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ..., is_subscribed: _Optional[bool] = ...) -> None: ...
 
 class ResponseBatch(_message.Message):
-    __slots__ = ("responses", "error", "routes", "announced_routes")
+    __slots__ = ("responses", "error", "routes", "announced_routes", "pushes", "ended_ids")
     RESPONSES_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     ANNOUNCED_ROUTES_FIELD_NUMBER: _ClassVar[int]
+    PUSHES_FIELD_NUMBER: _ClassVar[int]
+    ENDED_IDS_FIELD_NUMBER: _ClassVar[int]
     responses: _containers.RepeatedCompositeFieldContainer[Response]
     error: Error
     routes: Routes
     announced_routes: _containers.RepeatedCompositeFieldContainer[Route]
-    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ..., announced_routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
+    pushes: _containers.RepeatedCompositeFieldContainer[Push]
+    ended_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ..., announced_routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., pushes: _Optional[_Iterable[_Union[Push, _Mapping]]] = ..., ended_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("token", "requests_routes", "gateway_seed", "token_name", "cluster_id", "address")
@@ -392,7 +510,7 @@ class Hello(_message.Message):
     def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., address: _Optional[str] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retry_after_ms", "current_version", "route", "is_expired", "required_size")
+    __slots__ = ("code", "message", "retry_after_ms", "current_version", "route", "is_expired", "required_size", "expected_sequence", "is_fenced")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
@@ -400,6 +518,8 @@ class Error(_message.Message):
     ROUTE_FIELD_NUMBER: _ClassVar[int]
     IS_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     REQUIRED_SIZE_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    IS_FENCED_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retry_after_ms: int
@@ -407,7 +527,9 @@ class Error(_message.Message):
     route: Route
     is_expired: bool
     required_size: int
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., current_version: _Optional[int] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., is_expired: _Optional[bool] = ..., required_size: _Optional[int] = ...) -> None: ...
+    expected_sequence: int
+    is_fenced: bool
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., current_version: _Optional[int] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., is_expired: _Optional[bool] = ..., required_size: _Optional[int] = ..., expected_sequence: _Optional[int] = ..., is_fenced: _Optional[bool] = ...) -> None: ...
 
 class GetRoutesRequest(_message.Message):
     __slots__ = ()
