@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs one benchmark on a new cluster of 3 nodes with 4 pinned cores each, and prints its JSON report.
 # Arguments go to "qcommit bench", for example: benchmarks/local.sh --workload append --rate 300000
-# SECURE=1 turns on TLS and tokens.
+# SECURE=1 turns on TLS and tokens. LOAD is a command that replaces "qcommit bench".
 set -euo pipefail
 qcommit=${QCOMMIT:-bin/qcommit}
 directory=$(mktemp -d)
@@ -28,5 +28,6 @@ export QCOMMIT_HTTP_URLS
 
 # OBSERVER is a command that runs beside the load, with the cluster's directory as its argument.
 if [[ -n ${OBSERVER:-} ]]; then $OBSERVER "$directory" >&2 & fi
-taskset -c "${CLIENT_CPUS:-24-31}" "$qcommit" bench --json --endpoints "$endpoints" "$@"
+read -ra load <<<"${LOAD:-$qcommit bench --json}"
+taskset -c "${CLIENT_CPUS:-24-31}" "${load[@]}" --endpoints "$endpoints" "$@"
 if [[ -n ${WAIT_FOR_OBSERVER:-} ]]; then wait $!; fi

@@ -95,7 +95,7 @@ func (t *streamTurn) runTurn(writerIndex int, watcherIndexes []int) {
 	defer stopWatchers()
 	startTime := run.getOffset()
 	writer, err := load.service.OpenTurn(ctx, writerIndex, t.id, t.recordCommit)
-	run.recorder.recordRequest(openTurn, min(startTime, run.options.Duration-1), run.getOffset(), err)
+	run.recorder.recordRequest(openTurn, startTime, run.getOffset(), err)
 	if err != nil {
 		writer, watcherIndexes = failedWriter{t, err}, nil
 	}
@@ -114,7 +114,7 @@ func (t *streamTurn) runTurn(writerIndex int, watcherIndexes []int) {
 	<-t.endSignal
 	startTime = run.getOffset()
 	err = writer.CloseTurn(ctx)
-	run.recorder.recordRequest(closeTurn, min(startTime, run.options.Duration-1), run.getOffset(), err)
+	run.recorder.recordRequest(closeTurn, startTime, run.getOffset(), err)
 	deadline := time.Now().Add(run.options.Client.Timeout)
 	for index := range watchers {
 		for watchers[index].isIncomplete() && time.Now().Before(deadline) {

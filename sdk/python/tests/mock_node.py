@@ -55,7 +55,7 @@ class MockNode:
             while True:
                 responses = []
                 for request in pb.RequestBatch.FromString(await read_frame(reader)).requests:
-                    if request.HasField("commit"):
+                    if self.is_commit(request):
                         self.receive_commit(writer, request)
                     else:
                         responses.append(pb.Response(id=request.id, **self.answer_query(request)))
@@ -63,6 +63,9 @@ class MockNode:
 
     async def send_data(self, writer, data):
         writer.write(data)
+
+    def is_commit(self, request):
+        return request.HasField("commit")
 
     def receive_commit(self, writer, request):
         self.requests.put_nowait((writer, request))

@@ -50,14 +50,16 @@ async def test_foreign_cursor_is_refused(client, session_id, cursor):
 
 
 async def test_watch_of_a_missing_session_detects_a_trim(client, session_id, monkeypatch):
-    read = client.read
+    execute_call = client._executor.execute_call
 
-    async def create_before_long_poll(session_id, **options):
-        if options.get("wait"):
+    async def create_after_first_response(call):
+        monkeypatch.undo()
+        try:
+            return await execute_call(call)
+        finally:
             await client.commit(session_id, [b"a", b"b"], trim_before=1)
-        return await read(session_id, **options)
 
-    monkeypatch.setattr(client, "read", create_before_long_poll)
+    monkeypatch.setattr(client._executor, "execute_call", create_after_first_response)
     for cursor in (None, qcommit.format_cursor(session_id, qcommit.ReadPage([], 0, 0, 0, False, 0))):
         with pytest.raises(qcommit.HistoryChangedError, match="trimmed"):
             await anext(client.watch(session_id, cursor=cursor))

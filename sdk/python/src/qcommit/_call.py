@@ -118,7 +118,6 @@ class Call:
     # Only a WriterCall changes these.
     writer_epoch = 0
     sequence = 0
-    has_incomplete_predecessor = False
 
     def __init__(
         self,
@@ -241,6 +240,9 @@ class Call:
 
 class WriterCall(Call):
     """A write with a field of docs/writers.md. A node of 0.4.0 would ignore that, but refuses these operations."""
+
+    # Describes the last attempt of a call with a sequence.
+    has_incomplete_predecessor = False
 
     def _get_commit(self, request: pb.Request) -> pb.CommitRequest:
         return request.commit_v3

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Sequence
 
-from ._call import Call, add_jitter, generate_commit_ids, get_backoff
+from ._call import Call, WriterCall, add_jitter, generate_commit_ids, get_backoff
 from ._credentials import Credentials
 from ._errors import UnavailableError, create_unavailable_error, is_backpressure, is_leader_error
 from ._failover import Failover
@@ -206,7 +206,11 @@ class Dispatcher:
             self._advance_queue(queue)
 
     def _handle_error(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
-        if error.code == pb.ERROR_CODE_SEQUENCE_GAP and call.has_incomplete_predecessor:
+        if (
+            error.code == pb.ERROR_CODE_SEQUENCE_GAP
+            and isinstance(call, WriterCall)
+            and call.has_incomplete_predecessor
+        ):
             error = pb.Error(code=pb.ERROR_CODE_OUT_OF_ORDER)
         # A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
         is_blocked_commit = error.code == pb.ERROR_CODE_OUT_OF_ORDER and call.messages is not None

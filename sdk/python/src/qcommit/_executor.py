@@ -9,7 +9,7 @@ from ._call import Call
 from ._dispatcher import Dispatcher
 from ._dispatcher_pool import DispatcherPool
 from ._errors import UnavailableError
-from ._loop_thread import LoopThread, WakeupChain, call_unless_closed
+from ._loop_thread import LoopThread, WakeupChain, await_coroutine, call_unless_closed
 from ._process import get_process
 from ._subscription import Subscription
 from .v1 import sessions_pb2 as pb
@@ -90,7 +90,7 @@ class Executor:
     async def run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
         if loop is asyncio.get_running_loop():
             return await coroutine
-        return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, loop))
+        return await await_coroutine(coroutine, loop)
 
     async def _execute_in_background(self, dispatcher: Dispatcher, call: Call) -> pb.Response:
         loop, loop_thread = asyncio.get_running_loop(), get_process().get_loop_thread()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
 
 _T = TypeVar("_T")
@@ -74,6 +74,11 @@ class LoopThread:
         while self._callbacks:
             callback, argument = self._callbacks.popleft()
             callback(argument)
+
+
+async def await_coroutine(coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
+    """Run `coroutine` on `loop` without blocking the caller's loop."""
+    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, loop))
 
 
 def call_unless_closed(

@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Iterator
 
-from ._call import Call
+from ._call import Call, WriterCall
 from ._stream import Stream
 from .v1 import sessions_pb2 as pb
 
@@ -95,7 +95,7 @@ class CallQueue:
         """Name the writes whose acceptance proves that of all sent calls. Return False if they are too many."""
         commit_ids: list[str] = []
         call.preceding_commit_ids = commit_ids
-        if call.sequence:
+        if isinstance(call, WriterCall):
             call.has_incomplete_predecessor = bool(self._sent_calls)
         for preceding in reversed(self._sent_calls):
             if preceding.sequence:

@@ -17,6 +17,7 @@ from ._blocking_client import Client
 from ._cancellation import defer_cancellation
 from ._conflicts import retry_on_conflict
 from ._errors import HistoryChangedError, NotFoundError
+from ._loop_thread import await_coroutine
 from ._process import get_process
 from ._validation import check_session_id, check_unsigned, create_type_error
 
@@ -96,9 +97,9 @@ class QCommitSession(SessionABC):
     async def pop_item(self, *, wrapper: RunContextWrapper[Any] | None = None) -> TResponseInputItem | None:
         """Remove and return the last item atomically. A later message that is not a JSON object stays."""
         # The second lock, on the background loop, keeps the pops of different loops from conflicting.
-        loop_thread = get_process().get_loop_thread()
+        loop = get_process().get_loop_thread().loop
         remove_item = functools.partial(retry_on_conflict, self._remove_last_item)
-        return await self._run_write(lambda: loop_thread.await_coroutine(self._run_write(remove_item)))
+        return await self._run_write(lambda: await_coroutine(self._run_write(remove_item), loop))
 
     async def clear_session(self, *, wrapper: RunContextWrapper[Any] | None = None) -> None:
         """Delete the session. The runs of this object can add items afterwards, as a compaction does."""
