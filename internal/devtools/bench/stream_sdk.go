@@ -26,9 +26,8 @@ func (s sdkService) OpenTurn(
 ) (TurnWriter, error) {
 	request := &client.CommitRequest{SessionId: sessionID, TtlMs: new(uint64(turnTTL.Milliseconds()))}
 	writer, err := s.clients.getClient(clientIndex).AcquireWriter(ctx, request, client.WriterOptions{})
-	return &sdkWriter{
-		writer: writer, onCommit: func(response *client.CommitResponse, err error) { onCommit(response.GetVersion(), err) },
-	}, err
+	callback := func(response *client.CommitResponse, err error) { onCommit(response.GetVersion(), err) }
+	return &sdkWriter{writer: writer, onCommit: callback}, err
 }
 
 func (w *sdkWriter) AppendDelta(delta []byte) {

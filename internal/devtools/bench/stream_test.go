@@ -47,7 +47,8 @@ func TestStreamsPassOnCorrectCluster(t *testing.T) {
 	report := runStreams(t, nil)
 	requireClean(t, report, "small_commit", "delivery", "open_turn", "close_turn")
 	deltaCount, deliveryCount := report.AcknowledgedCount, report.Latencies["delivery"].Count
-	if report.ReadVerification.MessageCount != deltaCount || deliveryCount < deltaCount || deliveryCount > 3*deltaCount {
+	if report.ReadVerification.MessageCount != deltaCount ||
+		deliveryCount < deltaCount || deliveryCount > 3*deltaCount {
 		t.Errorf("%d deltas had %d deliveries, and %+v were read", deltaCount, deliveryCount, report.ReadVerification)
 	}
 	if report.CommitsPerSecond == 0 || report.CommitsPerSecond > report.DeltasPerSecond {

@@ -35,7 +35,8 @@ func (s *streamLoad) finishChecks(checkers map[string]*turnChecker, source strin
 	for id, checker := range checkers {
 		storedCount := checker.deltas.nextIndex
 		if checker.violation == nil && storedCount < checker.acknowledgedCount {
-			checker.violation = fmt.Errorf("it has %d of %d acknowledged deltas", storedCount, checker.acknowledgedCount)
+			checker.violation = fmt.Errorf("it has %d of %d acknowledged deltas",
+				storedCount, checker.acknowledgedCount)
 		}
 		s.run.reportViolation(&session{id: id}, source, checker.violation)
 		counts.addCounts(Verification{SessionCount: 1, MessageCount: int64(storedCount)})
