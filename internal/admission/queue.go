@@ -87,6 +87,8 @@ type Waiter[T any] struct {
 //     queue is also bounded by what it serves in half of a request's timeout. A bound applies to the clients that
 //     have at least an equal part of it, and twice maxQueueSize to all. Both shrink so that a token gets at most
 //     half of what the others leave of the total, and at least one request.
+//  6. Once a group's queue has taken a maximum wait, and until it is empty, a client gets no credit while it has an
+//     equal part of what the group serves in a shorter target wait. A client that obeys stays within rule 5.
 type Queue[T any] struct {
 	capacity, maxQueueSize int
 	root                   owner
@@ -211,7 +213,7 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	group := q.getChild(token, request.Group)
 	client := q.getChild(group, request.Client)
 	if group.queuedSize == 0 {
-		group.throughput = throughputMeter{startTime: now}
+		group.throughput = throughputMeter{}
 	}
 	group.throughput.offeredCost += request.Cost
 	waiter := &Waiter[T]{Value: value, client: client, cost: request.Cost, size: request.Size, arrivalTime: now}

@@ -2,19 +2,29 @@ package admission
 
 import "time"
 
-// minPeriodDuration is longer than the time between two replication rounds of an overloaded node.
-const minPeriodDuration = 500 * time.Millisecond
+const (
+	// minPeriodDuration is longer than the time between two replication rounds of an overloaded node.
+	minPeriodDuration = 500 * time.Millisecond
+	// minSampleDuration gives a rough result, which suffices to withhold credit. At four times the capacity, a queue
+	// grows by a whole timeout before two periods are complete.
+	minSampleDuration = 150 * time.Millisecond
+)
 
 // throughputMeter measures the admissions from one uninterrupted queue. Only an admission ends a period, so a stall
 // of any length lies within one period. Each result is the better one of two periods, so a stall changes none.
 type throughputMeter struct {
-	// These fields describe the current period.
+	// These fields describe the current period. The first one starts with an admission, and so omits the stall that
+	// may have caused the queue.
 	startTime                              time.Duration
 	offeredCost, admittedCost, refusedCost int
 	// periods holds the last two complete periods, the older one first.
 	periods [2]throughputPeriod
 	// hasExcess is set if any complete period had a refusal.
 	hasExcess bool
+	// roughCostPerSecond is also known during the first two periods, when a stall can lower it.
+	roughCostPerSecond float64
+	// longestWait is the longest time that a new request was predicted to take until its release.
+	longestWait time.Duration
 }
 
 type throughputPeriod struct {
@@ -24,8 +34,15 @@ type throughputPeriod struct {
 }
 
 func (m *throughputMeter) addAdmission(now time.Duration, cost int) {
+	if m.admittedCost == 0 && m.roughCostPerSecond == 0 {
+		m.startTime = now
+	}
 	m.admittedCost += cost
 	duration := now - m.startTime
+	if duration >= minSampleDuration {
+		m.roughCostPerSecond = max(
+			float64(m.admittedCost)/duration.Seconds(), m.periods[0].costPerSecond, m.periods[1].costPerSecond)
+	}
 	if duration < minPeriodDuration {
 		return
 	}
@@ -40,7 +57,8 @@ func (m *throughputMeter) addAdmission(now time.Duration, cost int) {
 	}
 	*m = throughputMeter{
 		startTime: now, periods: [2]throughputPeriod{m.periods[1], finished},
-		hasExcess: m.hasExcess || m.refusedCost > 0,
+		hasExcess: m.hasExcess || m.refusedCost > 0, roughCostPerSecond: m.roughCostPerSecond,
+		longestWait: m.longestWait,
 	}
 }
 
@@ -57,4 +75,12 @@ func (m *throughputMeter) estimateDuration(cost int) time.Duration {
 	}
 	costPerSecond := max(m.periods[0].costPerSecond, m.periods[1].costPerSecond)
 	return time.Duration(float64(cost) / costPerSecond * float64(time.Second))
+}
+
+// estimateRoughDuration is estimateDuration from roughCostPerSecond.
+func (m *throughputMeter) estimateRoughDuration(cost int) time.Duration {
+	if m.roughCostPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(float64(cost) / m.roughCostPerSecond * float64(time.Second))
 }

@@ -109,7 +109,9 @@ func (r *request) start(run *requestRun, content requestContent) {
 
 // finish ends a write, or a request that is refused before its start, and queues response.
 func (r *request) finish(response *pb.Response) {
-	r.execution.Release()
+	if r.execution.ReleaseWrite(r.caller.queueClient, r.timeout) {
+		response.WithholdsCredit = true // A gateway also passes on that of the leader.
+	}
 	r.caller.pipeline.Reporter.RecordRequest(&r.caller.origin, r.newReport(response.Error))
 	response.Id = r.id
 	r.caller.source.addResponse(response)

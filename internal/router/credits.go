@@ -16,6 +16,8 @@ type creditWindow struct {
 	waitingQueues []*queue
 	// isSpending is set while a queue from waitingQueues has its turn.
 	isSpending bool
+	// hasRefused is set from the failure of a waiting call until none waits.
+	hasRefused bool
 }
 
 func (w *creditWindow) hasCredit() bool { return w.limit == 0 || w.writeCount < w.limit }
@@ -42,9 +44,6 @@ func (call *call) needsCredit() bool {
 	return call.sessionID != "" && call.getWaitDuration() == 0
 }
 
-// getTimeoutQuarter returns a quarter of the timeout of call.
-func (call *call) getTimeoutQuarter() time.Duration { return (call.deadline - call.startTime) / 4 }
-
 // checkCredit reports whether call, the next one of q, may be sent. Otherwise it makes q wait.
 func (w *creditWindow) checkCredit(q *queue, call *call) (maySend bool) {
 	if w.hasCredit() && (len(w.waitingQueues) == 0 || w.isSpending) || !call.needsCredit() {
@@ -64,7 +63,7 @@ func (d *dispatcher) spendCreditsLocked(w *creditWindow) {
 			return
 		}
 		// In a lasting overload, arrival order would send each call just before its deadline.
-		if len(q.calls) > 0 && d.runtime.Elapsed()-q.calls[0].startTime >= 2*q.calls[0].getTimeoutQuarter() {
+		if len(q.calls) > 0 && w.hasRefused {
 			last := len(w.waitingQueues) - 1
 			q, w.waitingQueues[last], w.waitingQueues = w.waitingQueues[last], nil, w.waitingQueues[:last]
 		} else {
@@ -74,16 +73,24 @@ func (d *dispatcher) spendCreditsLocked(w *creditWindow) {
 		d.advanceLocked(q)
 		w.isSpending = false
 	}
+	w.hasRefused = false
+}
+
+// getOverloadDeadline returns the last time at which call is sent to an overloaded node. The other half of the timeout
+// is for the node's queue, because a timeout in flight would turn a definite refusal into an unknown outcome.
+func (call *call) getOverloadDeadline() time.Duration {
+	return call.startTime + (call.deadline-call.startTime)/2
 }
 
 // isCreditOverdue reports whether call waits for credit with too little time left for a certain response.
 func (call *call) isCreditOverdue(now time.Duration) bool {
-	return call.state == callWaiting && now >= call.deadline-call.getTimeoutQuarter() &&
+	return call.state == callWaiting && now >= call.getOverloadDeadline() &&
 		call.queue.isWaitingForCredit && call.needsCredit()
 }
 
-func newCreditError() error {
+func (d *dispatcher) refuseWaitingCallLocked(call *call) {
+	d.partitions.findPartition(call.hash).credits.hasRefused = true
 	details := newUnavailableError("the partition's leader is overloaded, and has granted no credit for the request")
 	details.RetryAfterMs = uint32(timeouts.OverloadRetryDelay.Milliseconds())
-	return NewRequestError(details)
+	d.failLocked(call, NewRequestError(details))
 }

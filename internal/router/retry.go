@@ -87,10 +87,11 @@ func (d *dispatcher) handleBackpressureLocked(call *call, reason *pb.Error) {
 	call.failureCount++
 	call.queue.lastError = reason
 	delay := max(d.getBackoff(call.failureCount), d.addJitter(time.Duration(reason.RetryAfterMs)*time.Millisecond))
-	// A node that was slow to refuse may pause both the input and the responses of the stream.
-	now := d.runtime.Elapsed()
-	attemptDuration := timeouts.MinAttempt + min(now-call.attempt.startTime, 2*timeouts.MaxStreamPause)
-	isFinal := d.options.FailOnBufferFull && !isOverload(reason) || call.deadline-now < delay+attemptDuration
+	lastSendTime := call.deadline - timeouts.MinAttempt
+	if isOverload(reason) {
+		lastSendTime = call.getOverloadDeadline()
+	}
+	isFinal := d.options.FailOnBufferFull && !isOverload(reason) || d.runtime.Elapsed()+delay > lastSendTime
 	if isFinal && !call.isOutcomeUnknown {
 		d.failLocked(call, NewRequestError(reason))
 		return

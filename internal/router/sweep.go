@@ -33,7 +33,7 @@ func (d *dispatcher) sweepLocked() {
 		return call.isCreditOverdue(now) || d.getInterruption(call, now) != nil
 	}) {
 		if call.isCreditOverdue(now) {
-			d.failLocked(call, newCreditError())
+			d.refuseWaitingCallLocked(call)
 		} else if cause := d.getInterruption(call, now); cause != nil {
 			d.abortLocked(call, cause)
 		}

@@ -96,7 +96,7 @@ func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, star
 	_, err := runScript(*firstSeed, getLogOutput(), func(sim *simulatedCluster) {
 		sim.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
 		sim.settings.SegmentSize, sim.settings.DiskCacheSize = 1<<20, 16<<20
-		sim.settings.capacityDivisor = fleetCapacityDivisor
+		sim.settings.capacityDivisor = fleetScale
 		sim.network.latency, sim.store.latency = 500*time.Microsecond, 30*time.Millisecond
 		sim.startCluster()
 		for _, m := range sim.machines {

@@ -1,7 +1,10 @@
 package capacity
 
 import (
+	"time"
+
 	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -44,6 +47,21 @@ func (g *Grant) moveToGroupLocked(group any) {
 	g.pool.wakeDispatcherLocked()
 }
 
+// ReleaseWrite is Release for a complete write that arrived with timeout. It returns Response.withholds_credit.
+func (g *Grant) ReleaseWrite(client any, timeout time.Duration) (withholdsCredit bool) {
+	if !g.IsHeld() {
+		return false
+	}
+	p := g.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	withholdsCredit = p.queue.ShouldWithholdCredit(g.Grant, client,
+		min(admission.Request{Timeout: timeout}.GetMaxWaitTime(), timeouts.MaxUncreditedWait),
+		min(timeout/4, timeouts.CreditedWait))
+	g.releaseLocked()
+	return withholdsCredit
+}
+
 // Release resets g, so a second call does nothing.
 func (g *Grant) Release() {
 	if !g.IsHeld() {
@@ -52,7 +70,11 @@ func (g *Grant) Release() {
 	p := g.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queue.Release(g.Grant)
+	g.releaseLocked()
+}
+
+func (g *Grant) releaseLocked() {
+	g.pool.queue.Release(g.Grant)
+	g.pool.wakeDispatcherLocked()
 	*g = Grant{}
-	p.wakeDispatcherLocked()
 }

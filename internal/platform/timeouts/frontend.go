@@ -24,10 +24,14 @@ const (
 	// EarlyOverloadRetryDelay is the hint of a refusal on arrival. The caller then has all of its timeout left, and
 	// even one with a timeout of 2 s would retry after OverloadRetryDelay, which doubles the excess load.
 	EarlyOverloadRetryDelay = 2 * time.Second
+	// A partition withholds credit once its queue has taken MaxUncreditedWait, however long the timeouts are. It then
+	// keeps the queue at CreditedWait, which is long enough to leave no capacity unused while the clients react.
+	MaxUncreditedWait = 1500 * time.Millisecond
+	CreditedWait      = 250 * time.Millisecond
 	// MaxInputLag is the age of unread input from which waiting requests are admitted only between passes.
 	MaxInputLag = 100 * time.Millisecond
 	// MaxStreamPause bounds how long the input and the responses of a stream with waiting requests accumulate.
-	MaxStreamPause = 250 * time.Millisecond
+	MaxStreamPause = 50 * time.Millisecond
 
 	// LeaderlessCheckInterval separates the checks whether a forwarded write holds excess memory for a partition
 	// without a leader.
