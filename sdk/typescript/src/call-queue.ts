@@ -22,6 +22,7 @@ export class CallQueue {
   retryTime = 0;
   lastFailure: pb.Error | undefined;
   retryTimer: NodeJS.Timeout | undefined;
+  isWaitingForCredit = false;
   readonly #calls: Call[] = [];
   /** The calls before this index are not sent before the current attempts have ended. */
   #sendIndex = 0;

@@ -1,8 +1,9 @@
 import { addJitter, getBackoffMs } from "./backoff.js";
 import type { Attempt, TrafficClass } from "./connection.js";
+import type { CreditWindow } from "./credits.js";
 import { estimateSize } from "./encoding.js";
 import { OutcomeUnknownError, type QcommitError, UnavailableError } from "./errors.js";
-import { convertFailure, isBackpressure, isLeaderFailure, pb } from "./wire.js";
+import { convertFailure, isBackpressure, isLeaderFailure, isOverload, pb } from "./wire.js";
 
 /** The encoded size from which a commit uses the connection for large commits. */
 const largeCommitSize = 64 << 10;
@@ -36,6 +37,8 @@ export class Call {
   trafficClass: TrafficClass;
   /** The attempt in flight. */
   attempt: Attempt | undefined;
+  /** Counts the attempt in flight of a write. */
+  credits: CreditWindow | undefined;
   readonly startTime = performance.now();
   readonly deadline: number;
   readonly #waitMs: number;
@@ -114,14 +117,26 @@ export class Call {
     if (code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && this.commitId !== undefined) this.isOutcomeUnknown = true;
     if (isBackpressure(failure)) {
       const delayMs = Math.max(getBackoffMs(++this.failureCount), addJitter(failure.retryAfterMs));
+      const lastSendTime = isOverload(failure) ? this.overloadDeadline : this.deadline - minAttemptDurationMs;
       const isFinal =
         (failOnBufferFull && code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) ||
-        this.deadline - performance.now() < delayMs + minAttemptDurationMs;
+        performance.now() + delayMs > lastSendTime;
       return isFinal && !this.isOutcomeUnknown ? undefined : delayMs;
     }
     if (!isLeaderFailure(failure)) return undefined;
     // The first failure has no delay. The later ones are for a request that fails while others succeed.
     return code === pb.ErrorCode.ERROR_CODE_NOT_LEADER || !isSent ? 0 : getBackoffMs(this.failureCount++);
+  }
+
+  /** A short read waits too, but takes no credit. A write with an unknown outcome can no longer be refused. */
+  get needsCredit(): boolean {
+    if (this.commitId !== undefined) return !this.isOutcomeUnknown;
+    return this.target.sessionId !== undefined && this.#waitMs === 0;
+  }
+
+  /** The last time to send to an overloaded node. The rest of the timeout is for the node's queue. */
+  get overloadDeadline(): number {
+    return this.startTime + (this.deadline - this.startTime) / 2;
   }
 
   isOverdue(now: number): boolean {

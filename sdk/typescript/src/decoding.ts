@@ -55,6 +55,7 @@ function decodeResponse(reader: FieldReader): pb.Response {
     else if (reader.fieldNumber === 7) response.flushPartition = decodeFlushPartition(reader.getMessage());
     else if (reader.fieldNumber === 8) response.error = decodeError(reader.getMessage());
     else if (reader.fieldNumber === 9) response.deletePrefix = decodeDeletePrefix(reader.getMessage());
+    else if (reader.fieldNumber === 15) response.withholdsCredit = reader.integer !== 0;
   }
   return response;
 }

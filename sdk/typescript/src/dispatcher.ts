@@ -2,6 +2,7 @@ import { abortedReason, Call, closedReason, defaultTimeoutMs, type Target, timeo
 import { CallQueue } from "./call-queue.js";
 import type { Attempt, Connection } from "./connection.js";
 import { ConnectionPool } from "./connection-pool.js";
+import { creditRefusal } from "./credits.js";
 import { Dialer } from "./dialer.js";
 import type { QcommitError } from "./errors.js";
 import { Failover } from "./failover.js";
@@ -32,6 +33,7 @@ export class Dispatcher {
   readonly #timeoutMs: number;
   readonly #limit: InFlightLimit;
   readonly #sweepTimer = new SweepTimer(() => this.#sweep());
+  readonly #advanceWaitingQueue = (queue: CallQueue) => this.#advanceQueue(queue);
 
   constructor(private readonly options: ClientOptions) {
     this.#timeoutMs = options.timeoutMs ?? defaultTimeoutMs;
@@ -113,6 +115,14 @@ export class Dispatcher {
       }
       const connection = this.#pool.getConnection(partition.leader, call.trafficClass);
       if (queue.inFlightCount > 0 && connection !== queue.connection) return;
+      if (!partition.credits.isOpen && call.needsCredit) {
+        partition.credits.addQueue(queue);
+        return;
+      }
+      if (call.commitId !== undefined) {
+        call.credits = partition.credits;
+        call.credits.writeCount++;
+      }
       partition.sendAllowance--;
       this.#startAttempt(call, queue, connection, precedingCommitIds, partition.failureCount > 0);
     }
@@ -142,10 +152,12 @@ export class Dispatcher {
   ): void {
     const handleResponse = (response: pb.Response) => {
       this.#reportResult(call, connection.address, response.error, isLeaderUnconfirmed);
-      call.attempt = undefined;
-      queue.inFlightCount--;
+      const { credits } = call;
+      credits?.addResponse(response);
+      this.#endAttempt(call, queue);
       if (response.error) this.#handleFailure(call, queue, response.error, true);
       else this.#finish(call, queue, response);
+      credits?.spendCredits(this.#advanceWaitingQueue);
     };
     const handleClose = (failure: pb.Error) => {
       this.#reportResult(call, connection.address, failure, isLeaderUnconfirmed);
@@ -164,10 +176,15 @@ export class Dispatcher {
     else if (isLeaderUnconfirmed) this.#failover.reportResponse(this.routes.findPartition(target.hash), address);
   }
 
-  #abandonAttempt(call: Call, queue: CallQueue, attempt: Attempt): void {
-    attempt.connection.cancelAttempt(attempt);
+  #endAttempt(call: Call, queue: CallQueue): void {
     call.attempt = undefined;
     queue.inFlightCount--;
+    if (call.credits) call.credits.writeCount--;
+  }
+
+  #abandonAttempt(call: Call, queue: CallQueue, attempt: Attempt): void {
+    attempt.connection.cancelAttempt(attempt);
+    this.#endAttempt(call, queue);
     if (attempt.isSent && call.commitId !== undefined) call.isOutcomeUnknown = true;
   }
 
@@ -237,11 +254,20 @@ export class Dispatcher {
     this.#pool.checkLiveness(now);
     for (const [call, queue] of this.#calls) {
       if (call.signal?.aborted) this.#interrupt(call, queue, abortedReason);
+      else if (queue.isWaitingForCredit && !call.attempt && call.needsCredit && now >= call.overloadDeadline)
+        this.#refuseWaitingCall(call, queue);
       else if (now >= call.deadline) this.#interrupt(call, queue, timeoutReason);
       else this.#checkProgress(call, now);
     }
+    // An attempt that has ended without a response has returned its credit.
+    for (const { credits } of this.routes.partitions) credits.spendCredits(this.#advanceWaitingQueue);
     if (this.#calls.size > 0 || this.#pool.hasPendingIo) this.#sweepTimer.schedule(performance.now() + sweepIntervalMs);
     if (this.#calls.size === 0) this.#sweepTimer.unref();
+  }
+
+  #refuseWaitingCall(call: Call, queue: CallQueue): void {
+    this.routes.findPartition(call.target.hash).credits.hasRefused = true;
+    this.#finish(call, queue, undefined, call.createError(creditRefusal));
   }
 
   #checkProgress(call: Call, now: number): void {

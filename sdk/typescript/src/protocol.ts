@@ -123,6 +123,7 @@ export type HttpOperationName = Exclude<keyof Operation, "listPartition" | "flus
 export interface Response extends Partial<Results> {
   id: number;
   error?: Error;
+  withholdsCredit?: boolean;
 }
 
 export interface ResponseBatch {

@@ -1,4 +1,5 @@
 import type { CallQueue } from "./call-queue.js";
+import { CreditWindow } from "./credits.js";
 import type { pb } from "./wire.js";
 
 export const maxHash = 2n ** 64n - 1n;
@@ -21,6 +22,7 @@ export class Partition implements HashRange {
   /** The number of attempts that may start. The other queues wait in arrival order. */
   sendAllowance: number;
   readonly waitingQueues = new Set<CallQueue>();
+  readonly credits = new CreditWindow();
   backoffTimer: NodeJS.Timeout | undefined;
   watchTime = -Infinity;
   /** The replicas, if `addresses` has gateways. */

@@ -22,7 +22,7 @@ export function isLeaderFailure(failure: pb.Error): boolean {
 }
 
 /** Reports whether a node refused the request, without effect, because it has too much work. */
-function isOverload({ code, retryAfterMs }: pb.Error): boolean {
+export function isOverload({ code, retryAfterMs }: pb.Error): boolean {
   return code === pb.ErrorCode.ERROR_CODE_UNAVAILABLE && retryAfterMs > 0;
 }
 
