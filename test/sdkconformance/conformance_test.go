@@ -183,7 +183,11 @@ func newScriptInterceptor(script []scriptedResponse) fakecluster.Interceptor {
 			script = script[1:]
 		}
 		if next.Error == "" && !next.IsLost {
-			return execute()
+			response := execute()
+			if next.WithholdsCredit {
+				response.WithholdsCredit = true
+			}
+			return response
 		}
 		if next.IsApplied {
 			execute()

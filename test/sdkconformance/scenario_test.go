@@ -77,6 +77,8 @@ type scriptedResponse struct {
 	IsExpired      bool   `yaml:"is_expired"`
 	IsApplied      bool   `yaml:"is_applied"`
 	IsLost         bool   `yaml:"is_lost"`
+	// WithholdsCredit is set in the node's own response.
+	WithholdsCredit bool `yaml:"withholds_credit"`
 	// IsRepeated applies the response to all requests until the next Respond.
 	IsRepeated bool `yaml:"is_repeated"`
 }

@@ -50,3 +50,65 @@
     - release_requests: 0
     - wait_for_results: {}
     - expect_traffic: {attempt_count: [100, 100], watch_count: [0, 0], connection_count: [0, 0], ping_count: [0, 1]}
+
+- name: an overload refusal is final if its delay exceeds half of the timeout
+  steps:
+    - respond: [{error: unavailable, retry_after_ms: 160000}]
+    - run: {timeout_ms: 300000, error: unavailable}
+    - expect_traffic: {nodes: [0]}
+
+- name: withheld credit keeps writes and reads in the client, and later responses enlarge the window
+  steps:
+    - respond: [{withholds_credit: true}]
+    - run: {}
+    - hold_requests: 0
+    - start: {session: "a#", count: 50}
+    - start: {operation: read, messages: [""]}
+    - wait_for_attempt_count: 2
+    - sleep: 200ms
+    - expect_traffic: {attempt_count: [2, 2]}
+    - release_requests: 0
+    - wait_for_results: {}
+    - expect_traffic: {attempt_count: [50, 50]}
+    - hold_requests: 0
+    - start: {session: "b#", count: 60}
+    - wait_for_attempt_count: 51
+    - sleep: 200ms
+    - expect_traffic: {attempt_count: [51, 51]}
+    - release_requests: 0
+    - wait_for_results: {}
+
+- name: a call without credit is refused after half of its timeout, and the newest call is then sent first
+  steps:
+    - respond: [{withholds_credit: true, is_repeated: true}]
+    - run: {}
+    - hold_requests: 0
+    - start: {session: a}
+    - wait_for_attempt_count: 2
+    - start: {session: older, timeout_ms: 100000}
+    - start: {session: "b#", count: 20, timeout_ms: 400, error: unavailable}
+    - start: {session: newer, timeout_ms: 300000}
+    - sleep: 1s
+    - release_requests: 0
+    - wait_for_results: {}
+    - expect_traffic:
+        attempt_count: [4, 4]
+        attempts: [{}, {}, {timeout_ms: [200000, 300000]}, {timeout_ms: [1, 100000]}]
+
+- name: the writes to a session keep their order in a window
+  steps:
+    - respond: [{withholds_credit: true}, {}, {}, {withholds_credit: true}, {}, {withholds_credit: true}]
+    - run: {session: other}
+    - start: {message: "#", count: 30}
+    - wait_for_results: {in_call_order: true}
+    - expect_traffic: {attempt_count: [31, 31]}
+
+- name: waiting calls follow a new leader
+  steps:
+    - respond: [{withholds_credit: true}]
+    - run: {}
+    - pause: 0
+    - start: {session: "a#", count: 20}
+    - wait_for_watch_count: 2
+    - set_leader: 1
+    - wait_for_results: {}

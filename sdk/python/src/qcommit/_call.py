@@ -14,6 +14,7 @@ from ._errors import OutcomeUnknownError, QCommitError, create_exception, create
 from .v1 import sessions_pb2 as pb
 
 if TYPE_CHECKING:
+    from ._credits import CreditWindow
     from ._stream import Stream
 
 # The largest commit or page on a stream of the class SMALL.
@@ -81,6 +82,7 @@ class Call:
         "attempt_time",
         "callback",
         "commit_id",
+        "credits",
         "deadline",
         "failure_count",
         "first_send_time",
@@ -113,6 +115,8 @@ class Call:
     # These describe the last attempt. `attempt_id` is 0 unless it is in flight.
     stream: "Stream"
     callback: Callable[["Call", pb.Response], None]
+    # Counts the attempt of a write.
+    credits: "CreditWindow"
     # True if the partition had had no response since a failure.
     is_leader_unconfirmed: bool
     # Only a WriterCall changes these.
@@ -197,6 +201,10 @@ class Call:
     def get_wait_duration(self) -> float:
         """Return 0 unless the call is a long poll."""
         return 0.0 if self.request is None else self.request.read.wait_ms / 1000
+
+    def get_overload_deadline(self) -> float:
+        """Return the last time to send to an overloaded node. The rest of the timeout is for the node's queue."""
+        return self.start_time + self.timeout / 2
 
     def is_overdue(self, now: float) -> bool:
         return self.attempt_id != 0 and now - self.attempt_time > OVERDUE_DELAY

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 
 from ._call import Call, WriterCall, add_jitter, generate_commit_ids, get_backoff
 from ._credentials import Credentials
-from ._errors import UnavailableError, create_unavailable_error, is_backpressure, is_leader_error
+from ._credits import CREDIT_REFUSAL, CreditWindow, needs_credit
+from ._errors import UnavailableError, create_unavailable_error, is_backpressure, is_leader_error, is_overload
 from ._failover import Failover
 from ._interruption import detect_interruption
 from ._queue import CallQueue
@@ -68,8 +69,9 @@ class Dispatcher:
         if call.is_write and not call.commit_id and not call.sequence:
             call.commit_id = next(self._commit_ids)
         key, partition = call.queue_key, self.router.find_partition(call.session_hash)
-        if key not in self._queues and partition.leader and not partition.failure_count:
-            self._queues[key], call.is_leader_unconfirmed = call, False
+        if key not in self._queues and partition.leader and not partition.failure_count and partition.credits.is_open():
+            self._queues[key], call.is_leader_unconfirmed, call.credits = call, False, partition.credits
+            call.credits.write_count += call.is_write
             stream = self._pool.get_stream(partition.leader, call.stream_class)
             stream.start_attempt(call, self._handle_response, is_idle)
         else:
@@ -100,6 +102,8 @@ class Dispatcher:
                 # A timer or a partition may still advance it.
                 for call in list(queue):
                     queue.remove_call(call)
+        for partition in self.router.partitions:
+            partition.credits = CreditWindow()
         if self._sweep_timer is not None:
             self._sweep_timer.cancel()
             self._sweep_timer = None
@@ -161,6 +165,11 @@ class Dispatcher:
         stream = self._pool.get_stream(partition.leader, call.stream_class)
         if queue.in_flight_count and stream is not queue.stream:
             return False
+        if not partition.credits.is_open() and needs_credit(call):
+            partition.credits.waiting_queues[queue] = None
+            return False
+        call.credits = partition.credits
+        call.credits.write_count += call.is_write
         partition.send_allowance -= 1
         call.attempt_time, call.is_leader_unconfirmed = time.monotonic(), partition.failure_count > 0
         stream.start_attempt(call, self._handle_response)
@@ -184,6 +193,14 @@ class Dispatcher:
             self._fail_call(call, error)
 
     def _handle_response(self, call: Call, response: pb.Response) -> None:
+        credits = call.credits
+        if call.is_write:
+            credits.add_response(response)
+        self._apply_response(call, response)
+        if credits.waiting_queues:
+            credits.spend_credits(self._advance_queue)
+
+    def _apply_response(self, call: Call, response: pb.Response) -> None:
         if call.is_leader_unconfirmed and not is_leader_error(response.error):
             self._failover.report_response(self.router.find_partition(call.session_hash), call.stream.address)
         is_error = response.HasField("error")
@@ -236,7 +253,8 @@ class Dispatcher:
         call.failure_count += 1
         queue.last_error = error
         delay = max(get_backoff(call.failure_count), add_jitter(error.retry_after_ms / 1000))
-        if call.is_outcome_unknown or call.deadline - time.monotonic() >= delay + _MIN_ATTEMPT_DURATION:
+        last_send_time = call.get_overload_deadline() if is_overload(error) else call.deadline - _MIN_ATTEMPT_DURATION
+        if call.is_outcome_unknown or time.monotonic() + delay <= last_send_time:
             self._retry_call(call, queue, error, delay)
         else:
             self._fail_call(call, error)
@@ -250,6 +268,7 @@ class Dispatcher:
     def _abandon_attempt(self, call: Call, queue: CallQueue) -> None:
         is_sent = call.stream.abandon_attempt(call)
         call.is_outcome_unknown |= is_sent and call.is_write
+        call.credits.write_count -= call.is_write
         queue.in_flight_count -= 1
 
     def _fail_call(self, call: Call, error: pb.Error) -> None:
@@ -273,7 +292,9 @@ class Dispatcher:
         queue = self._get_queue(call.queue_key)
         queue.remove_call(call)
         if queue.get_first_call() is None:
-            self.router.find_partition(call.session_hash).waiting_queues.pop(queue, None)
+            partition = self.router.find_partition(call.session_hash)
+            partition.waiting_queues.pop(queue, None)
+            partition.credits.waiting_queues.pop(queue, None)
             self._remove_queue(call.queue_key)
 
     @detect_interruption
@@ -284,7 +305,10 @@ class Dispatcher:
         self._pool.check_liveness(now)
         for call in self._list_calls():
             partition = self.router.find_partition(call.session_hash)
-            if now >= call.deadline and call.is_pending:
+            if partition.credits.waiting_queues and self._is_credit_overdue(call, partition.credits, now):
+                partition.credits.has_refused = True
+                self._fail_call(call, CREDIT_REFUSAL)
+            elif now >= call.deadline and call.is_pending:
                 call.last_error = self._get_queue(call.queue_key).last_error or call.last_error
                 self._fail_call(call, call.create_timeout_error(partition.last_error))
             elif not partition.leader:
@@ -294,6 +318,13 @@ class Dispatcher:
                     self._failover.watch_followers(partition, call.stream.address, now)
                 else:
                     self._move_overdue_calls(partition, now)
+        for partition in self.router.partitions:
+            # An attempt that has ended without a response has returned its credit.
+            partition.credits.spend_credits(self._advance_queue)
+
+    def _is_credit_overdue(self, call: Call, credits: CreditWindow, now: float) -> bool:
+        is_late = not call.attempt_id and now >= call.get_overload_deadline() and call.response is None
+        return is_late and self._queues.get(call.queue_key) in credits.waiting_queues and needs_credit(call)
 
     def _handle_announcement(self, address: str, route: pb.Route) -> None:
         self.router.apply_routes([route])

@@ -7,6 +7,7 @@ import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 
+from ._credits import CreditWindow
 from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
 from ._queue import CallQueue
 from ._route_refresh import RouteRefresh
@@ -41,6 +42,7 @@ class Partition:
         # The number of attempts that may start. The other queues wait in arrival order.
         self.send_allowance = math.inf if leader else 0
         self.waiting_queues: dict[CallQueue, None] = {}
+        self.credits = CreditWindow()
 
     def cancel_backoff(self) -> None:
         if self.backoff_timer is not None:
