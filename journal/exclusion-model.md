@@ -45,6 +45,10 @@ Four more counterexamples need no exclusion. They are defects of release 0.4.0, 
 | The only report with the newest log is from a voter that the reported membership removes. | A change of the voters discards all reports. |
 | A demoted voter ends its vote restriction without any report. | It needs the reports of a voter for that. |
 
+The repair for promotions caused a livelock, which the simulation found. If only the learner had its promotion and two voters restarted, they refused every
+log that was shorter than the learner's, and the learner could not campaign. The model had accepted any node's log as electable, and now accepts only a voter's.
+A pending voter's term still counts, but not its log: until a report shows its promotion to be committed, the old voters have had a quorum for each committed entry.
+
 ## Wrong guesses
 
 - The first repair for moves was to report the newest *committed* membership. The two leaders above need only an uncommitted one.

@@ -54,9 +54,16 @@ func TestRejoinNeedsReportOfPendingVoter(t *testing.T) {
 	if c.TryPass(c.buildView()) {
 		t.Fatal("the check has passed without the report of replica 4")
 	}
-	c.addReport(&rpb.ReplicaReport{ReplicaId: 4, Round: &c.round, Term: 9})
+	c.addReport(&rpb.ReplicaReport{ReplicaId: 4, Round: &c.round, Term: 9, LastTerm: 9, LastIndex: 100})
 	if !c.TryPass(c.buildView()) || c.AdoptedTerm() != 9 {
 		t.Errorf("the check is %+v, expected that it has passed in term 9", c.Check)
+	}
+	c.addReport(&rpb.ReplicaReport{
+		ReplicaId: 2, Round: &c.round, PendingVoters: []*rpb.Member{{ReplicaId: 4, NodeId: 4}},
+	})
+	c.addReport(&rpb.ReplicaReport{ReplicaId: 3, Round: &c.round})
+	if !c.MayVote(c.buildView(), 10, f.getLogEnd().toRejoinLogEnd()) {
+		t.Error("the log of replica 4, which cannot campaign, prevents an election")
 	}
 }
 

@@ -80,6 +80,7 @@ func listLongModels() (models []model) {
 	for _, change := range moves {
 		models = append(models, model{bounds: minimalBounds, move: change})
 		models = append(models, model{bounds: bounds{1, 2, 0, 0, 0}, move: change})
+		models = append(models, model{bounds: bounds{1, 1, 1, 0, 0}, move: change})
 	}
 	return append(models, model{bounds: exclusionBounds, excludedNodes: allNodes})
 }
@@ -144,6 +145,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 			"own promotion", rulePendingOwnPromotion,
 			model{bounds: bounds{1, 3, 0, 0, 0}, move: moves[4]}, uncheckedSplit,
 		},
+		{"pending log", rulePendingLog, model{bounds: bounds{1, 1, 2, 0, 0}, move: moves[0]}, noElectableNode},
 		{"evidence", ruleEvidence, model{bounds: minimalBounds}, lostEntry},
 		{"log with record", ruleLogWithRecord, newExclusionModel(nodeB, bounds{1, 1, 0, 0, 2}), uncheckedSplit},
 		{"drop messages", ruleDropMessages, newExclusionModel(nodeA, exclusionBounds), lostEntry},

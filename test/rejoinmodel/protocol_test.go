@@ -43,6 +43,8 @@ const (
 	rulePendingVoters
 	// That learner does the check of a voter.
 	rulePendingOwnPromotion
+	// That learner's log does not restrict votes.
+	rulePendingLog
 	// A replica omits a silent voter only with the evidence of an exclusion.
 	ruleEvidence
 	// The log in a report with new evidence replaces that of the sender's earlier reports.

@@ -16,6 +16,7 @@ func (m *model) buildView(n *node, id nodeID, silentNodes nodeSet, buffer *voter
 		}
 		voter := n.reports[peer]
 		voter.IsSilent = silentNodes.contains(peer)
+		voter.IsPending = !voters.contains(peer) && m.has(rulePendingLog)
 		reporter, exists := m.getThirdVoter(n.knownMembership, id, peer)
 		voter.IsCovered = exists && !hasPendingVoter && n.evidence.Covers(uint8(peer), uint8(reporter)) ||
 			!m.has(ruleEvidence)
@@ -57,6 +58,11 @@ func (m *model) needsReport(n *node, peer nodeID) bool {
 	return !n.reporters.contains(peer) || n.check.NeedsReports() && m.has(ruleRefreshVoteBound)
 }
 
+func (m *model) hasPendingVoter(reporter *node) bool {
+	return m.hasMove() && reporter.knownMembership == oldMembership &&
+		reporter.log.getLength() >= uint8(jointMembership) && m.has(rulePendingVoters)
+}
+
 // newReport answers a query, which is a frame from the recipient of the report.
 func (m *model) newReport(s *state, from, to nodeID) message {
 	m.receiveFrame(s, s.newMessage(noMessage, to, from, raftLog{}))
@@ -66,8 +72,7 @@ func (m *model) newReport(s *state, from, to nodeID) message {
 		response.log = reporter.getSyncedLog()
 	}
 	response.record, response.membership = reporter.record, reporter.knownMembership
-	response.namesPendingVoter = m.hasMove() && reporter.knownMembership == oldMembership &&
-		reporter.log.getLength() >= uint8(jointMembership) && m.has(rulePendingVoters)
+	response.namesPendingVoter = m.hasPendingVoter(reporter)
 	if to == nodeB {
 		response.isNewerThanBackup = reporter.hasNewerPositionOfB
 	}
@@ -159,13 +164,15 @@ func (m *model) visitRejoinSteps(s *state, id nodeID, visit visitor) {
 	}
 }
 
-// hasElectableNode reports whether two nodes would vote for the newest log if every node answered, after the end of
-// all exclusions. A retired B is lost.
+// hasElectableNode reports whether two nodes would vote for the newest log of a voter if every node answered, after the
+// end of all exclusions. A retired B is lost.
 func (m *model) hasElectableNode(s *state) bool {
 	var newestLog raftLog
 	for id := range m.getNodeCount() {
-		if log := s.nodes[id].log; newestLog.getEnd().IsOlderThan(log.getEnd()) {
-			newestLog = log
+		candidate := &s.nodes[id]
+		isVoter := m.getVoters(min(m.getCommittedMembership(candidate), jointMembership)).contains(id)
+		if isVoter && newestLog.getEnd().IsOlderThan(candidate.log.getEnd()) {
+			newestLog = candidate.log
 		}
 	}
 	willingCount := 0
@@ -189,7 +196,10 @@ func (m *model) completeCheck(s *state, id nodeID) node {
 			silentNodes |= 1 << peer
 			checked.reports[peer].IsLost = true
 		} else if peer != id {
-			m.addReport(&checked, message{from: peer, to: id, log: reporter.log, membership: reporter.knownMembership})
+			m.addReport(&checked, message{
+				from: peer, to: id, log: reporter.log, membership: reporter.knownMembership,
+				namesPendingVoter: m.hasPendingVoter(reporter),
+			})
 		}
 	}
 	m.tryPassRejoinCheck(&checked, id, silentNodes)

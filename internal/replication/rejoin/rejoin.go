@@ -6,7 +6,8 @@
 //     A learner needs no record of its own, and a new one no such majority.
 //  2. It adopts the highest reported term and does not vote in it.
 //  3. It votes only for logs as new as every reported one, until its own log is. The log of a voter
-//     that falls silent stops counting under the bucket condition of rule 1.
+//     that falls silent stops counting under the bucket condition of rule 1. That of a pending voter, which
+//     may be unable to campaign, never counts: the old voters have had a quorum for each committed entry.
 //  4. Rules 1 and 3 omit a silent voter only if the Evidence of an Exclusion covers it, that voter is lost, or
 //     this replica is new. Otherwise it may hold the only copy of an entry that the two have acknowledged.
 //     A learner may follow a leader without that voter, but not vote.
@@ -49,6 +50,8 @@ type Voter[N Number] struct {
 	IsCovered bool
 	// IsOutdated is set by the caller as AddReport requires.
 	IsOutdated bool
+	// IsPending is set by the caller for a learner whose promotion no report shows to be committed.
+	IsPending bool
 }
 
 // AddReport records report. It keeps the older log end: entries that were appended since the first
@@ -109,7 +112,7 @@ func (v View[N]) lacksCurrentReport() bool {
 func (v View[N]) isLogUpToDate(candidate LogEnd[N], mayOmitSilentVoters bool) bool {
 	for _, voter := range v.OtherVoters {
 		isOmitted := mayOmitSilentVoters && voter.IsSilent && !v.MayNeedLog(voter)
-		if !isOmitted && candidate.IsOlderThan(voter.LogEnd) {
+		if !isOmitted && !voter.IsPending && candidate.IsOlderThan(voter.LogEnd) {
 			return false
 		}
 	}
