@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -63,16 +64,21 @@ func (p *partition) recordManifestTime() {
 	p.flushes.AdvanceRetentionScan()
 }
 
-// saveManifestTimes writes to the log only if the cluster has a retention, and a manifest or its rounded age
-// has changed.
+// saveManifestTimes writes to the log only if the cluster has a retention or a flushed session has a TTL, and a
+// manifest or its rounded age has changed.
 func (s *Shard) saveManifestTimes() {
 	options := s.node
 	if s.host.Now() < s.nextManifestTimesAt || options.BootClock.ID == 0 ||
-		s.node.Budget.GetUsage().WritableBytes <= 0 || options.Settings.Get().Retention == 0 {
+		s.node.Budget.GetUsage().WritableBytes <= 0 {
 		return
 	}
 	s.nextManifestTimesAt = s.host.Now() + timeouts.ManifestTimesInterval
-	roundedTime := options.Runtime.Elapsed().Truncate(s.node.GetRetentionRetryDelay() / manifestAgeStepCount)
+	hasTTL := func(p *partition) bool { return format.GetEarliestTTLDeadline(p.state.Manifest) != 0 }
+	if options.Settings.Get().Retention == 0 && !slices.ContainsFunc(s.partitions, hasTTL) {
+		return
+	}
+	stepDuration := cmp.Or(s.node.GetRetentionRetryDelay(), timeouts.MaxRetentionRetryDelay) / manifestAgeStepCount
+	roundedTime := options.Runtime.Elapsed().Truncate(stepDuration)
 	var times []manifestTime
 	for _, p := range s.partitions {
 		if p.state.Manifest != nil {

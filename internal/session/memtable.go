@@ -77,6 +77,8 @@ type Memtable struct {
 	// OldestDeleteTime covers the removals whose bytes are in index files: session IDs and metadata.
 	OldestDeleteTime int64
 	LastVersion      uint64
+	// EarliestTTLDeadline is the lowest format.GetTTLDeadline of all records, or 0.
+	EarliestTTLDeadline int64
 }
 
 // NewMemtable sizes the index like that of previous, which may be nil, so that it rarely grows.
@@ -145,6 +147,8 @@ func (m *Memtable) AddRecord(entryIndex uint64, r *Record, key Key) (size int64)
 		if r.Extensions != "" {
 			indexed.extensionsIndex = int32(m.extensions.getCount())
 			m.extensions.addString([]byte(r.Extensions))
+			m.EarliestTTLDeadline = format.GetOlderTime(m.EarliestTTLDeadline,
+				format.GetTTLDeadline(r.Head.UpdateTime, r.Extensions))
 		}
 		size += int64(len(r.Metadata) + len(r.Extensions))
 	} else {

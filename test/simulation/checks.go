@@ -30,6 +30,7 @@ func (sim *simulatedCluster) checkRecovery() {
 	c.timeout = 3 * time.Second
 	c.readAllSessions()
 	_ = sim.workload.Wait() // the tasks return no errors
+	c.waitForExpirations()
 	sim.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
 	sim.recordExport()
 	for _, checked := range sim.sessions {

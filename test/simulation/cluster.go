@@ -55,7 +55,9 @@ type settings struct {
 	// oldBinaryProbability applies to each initial machine, and upgradeProbability to each start of such a machine.
 	oldBinaryProbability, upgradeProbability float64
 	// usesMetadata adds metadata, commit times and lists by recency to the workload.
-	usesMetadata  bool
+	usesMetadata bool
+	// usesTurns adds writers, closing and TTLs, on sessions of their own.
+	usesTurns     bool
 	clientRouting routing.Mode
 	// capacityDivisor, unless 0, divides the execution capacity of each pipeline.
 	capacityDivisor int
@@ -119,6 +121,7 @@ type simulatedCluster struct {
 
 	createdClientCount      int
 	sessions                []*session
+	turns                   []*turn
 	attempts                []*attempt // by request ID
 	operations              []history.Operation
 	workload                *sched.Group
@@ -137,6 +140,7 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 		sim.settings.Layout = selectLayout(seed)
 		selectSpilling(&sim.settings, seed)
 		selectMetadata(&sim.settings, seed)
+		selectTurns(&sim.settings, seed)
 		selectRouting(&sim.settings, seed)
 		sim.startCluster()
 		sim.startOperator()
@@ -278,6 +282,9 @@ func (sim *simulatedCluster) startWorkload() {
 	sim.isWorkloadRunning = true
 	for range sim.settings.clientCount {
 		sim.startWorkloadTask(sim.newClient().runWorkload)
+	}
+	if sim.settings.usesTurns {
+		sim.startWorkloadTask(sim.runTurns)
 	}
 	sim.startWorkloadTask(func() {
 		for sim.isWorkloadRunning {

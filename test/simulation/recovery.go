@@ -63,6 +63,7 @@ func (sim *simulatedCluster) finishWorkload() *client {
 	c := sim.newClient()
 	c.timeout = 3 * time.Second
 	sim.sleep(c.timeout)
+	c.waitForExpirations()
 	for _, committed := range sim.sessions {
 		sim.waitUntil("a commit to "+committed.id, func() error {
 			_, err := c.writeSession(c.newAppend(committed.id), 1)

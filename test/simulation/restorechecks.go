@@ -106,9 +106,11 @@ func (r *restoration) checkExtraction() {
 	}
 	omitted := cmp.Or(r.omittedMachine, drawElement(r.random, members...))
 	members = slices.DeleteFunc(members, func(m *machine) bool { return m == omitted })
+	inBucket := maps.Clone(sessions)
 	if err := r.extractSessions(members, sessions); err != nil {
 		r.fail("extraction: %w", err)
 	}
+	r.omitTurnsThatSuccessorHasExpired(inBucket, sessions)
 	var commits []history.ExportedCommit
 	for _, id := range slices.Sorted(maps.Keys(sessions)) {
 		for _, commit := range sessions[id] {
@@ -188,6 +190,7 @@ func (r *restoration) switchCluster() {
 		})
 		*restored = session{id: restored.id}
 	}
+	c.checkEndedEpochs()
 	r.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
 	r.operations = nil
 }

@@ -46,14 +46,21 @@ func (c *client) checkCallResult(request writeRequest, candidates []*attempt, re
 		}
 		isConfirmed = isConfirmed || sent.outcome != nil && proto.Equal(sent.outcome.Commit, result.Commit) &&
 			proto.Equal(sent.outcome.Delete, result.Delete) && sent.outcome.Error == nil
-		sent.isDenied = result.Error != nil
-		c.checkDenial(sent)
-		if sent.isDenied && sent.operation.Error == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN.Name() {
-			c.recordResult(sent, nil, errUnreachable)
+		if sent.isDenied = false; result.Error != nil {
+			c.denyAttempt(sent)
 		}
 	}
 	if result.Error == nil && !isConfirmed {
 		c.fail("the router returned %v for a write to %q, but no node has sent that", result, request.getSessionID())
+	}
+}
+
+// denyAttempt records that the router has reported the call of sent as failed without effect.
+func (sim *simulatedCluster) denyAttempt(sent *attempt) {
+	sent.isDenied = true
+	sim.checkDenial(sent)
+	if sent.operation.Error == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN.Name() {
+		sim.recordResult(sent, nil, errUnreachable)
 	}
 }
 

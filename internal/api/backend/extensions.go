@@ -2,12 +2,13 @@ package backend
 
 import (
 	"encoding/binary"
+	"time"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// MaxTTLMilliseconds is 10 years.
-const MaxTTLMilliseconds = 3653 * 24 * 3600 * 1000
+// MaxTTL is 10 years.
+const MaxTTL = 3653 * 24 * time.Hour
 
 // ExtensionOptions are the fields of a write that read or change its session's format.Extensions. docs/writers.md
 // defines them.
@@ -37,9 +38,9 @@ func (o ExtensionOptions) HasAny() bool { return o != ExtensionOptions{} }
 // ValidateExtensionOptions checks their ranges and their combination.
 func ValidateExtensionOptions(request *pb.CommitRequest) *pb.Error {
 	switch {
-	case request.GetTtlMs() > MaxTTLMilliseconds:
-		return NewInvalidArgumentError("ttl_ms is %d; the limit is %d (10 years)", *request.TtlMs,
-			uint64(MaxTTLMilliseconds))
+	case request.GetTtlMs() > uint64(MaxTTL.Milliseconds()):
+		return NewInvalidArgumentError("ttl_ms is %d; the limit is %d (10 years)",
+			*request.TtlMs, MaxTTL.Milliseconds())
 	case request.OriginalTime < 0:
 		return NewInvalidArgumentError("original_time is %d microseconds; expected a time after 1970",
 			request.OriginalTime)

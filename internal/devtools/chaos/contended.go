@@ -20,7 +20,7 @@ import (
 
 const (
 	contendedPrefix = "chaos/"
-	workerCount     = 8
+	workerCount     = 8 + turnWorkerCount
 	// Each epoch has new sessions, which bounds the history that one search covers.
 	epochDuration      = 10 * time.Second
 	sessionsPerEpoch   = 4
@@ -102,7 +102,11 @@ func (l *contendedLoad) generateLoad(ctx context.Context) error {
 	for _, worker := range l.workers {
 		group.Go(func() error {
 			for sleepFor(ctx, time.Duration(worker.random.ExpFloat64()*float64(meanRequestInterval))) == nil {
-				worker.runOperation(ctx)
+				if worker.index < turnWorkerCount {
+					worker.runTurn(ctx)
+				} else {
+					worker.runOperation(ctx)
+				}
 			}
 			return nil
 		})
@@ -152,7 +156,7 @@ func (l *contendedLoad) recordFinalState(ctx context.Context) error {
 		return fmt.Errorf("final export: %w", err)
 	}
 	for epoch := range l.getEpoch() + 1 {
-		for index := range sessionsPerEpoch {
+		for index := range sessionsPerEpoch + turnsPerEpoch {
 			request := &client.ReadRequest{SessionId: fmt.Sprint(formatEpochPrefix(epoch), index)}
 			if err := worker.readSession(ctx, request); err != nil && !errors.Is(err, client.ErrNotFound) {
 				return fmt.Errorf("final read of session %q: %w", request.SessionId, err)

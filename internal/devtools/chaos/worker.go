@@ -36,13 +36,16 @@ type worker struct {
 	repeatDeadline time.Time
 }
 
+func (w *worker) drawTimeout() time.Duration {
+	if w.random.IntN(shortTimeoutDivisor) == 0 {
+		return time.Duration(w.random.Int64N(int64(maxShortTimeout)))
+	}
+	return requestTimeout
+}
+
 // runOperation runs one random operation. The history has its result, errors included.
 func (w *worker) runOperation(ctx context.Context) {
-	timeout := requestTimeout
-	if w.random.IntN(shortTimeoutDivisor) == 0 {
-		timeout = time.Duration(w.random.Int64N(int64(maxShortTimeout)))
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, w.drawTimeout())
 	defer cancel()
 	sessionID := w.load.drawSessionID(w.random)
 	switch choice := w.random.IntN(200); {
@@ -63,11 +66,16 @@ func (w *worker) runOperation(ctx context.Context) {
 	}
 }
 
-// changeAfterStat sends a write that depends on the session's state, which others change meanwhile.
-func (w *worker) changeAfterStat(ctx context.Context, sessionID string) {
+func (w *worker) statSession(ctx context.Context, sessionID string) (*client.StatResponse, error) {
 	endCall := w.load.beginCall(w.index)
 	state, err := w.client.Stat(ctx, &client.StatRequest{SessionId: sessionID})
 	w.load.recordOperation(history.NewStat(endCall(), sessionID, state, err))
+	return state, err
+}
+
+// changeAfterStat sends a write that depends on the session's state, which others change meanwhile.
+func (w *worker) changeAfterStat(ctx context.Context, sessionID string) {
+	state, err := w.statSession(ctx, sessionID)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return
 	}
@@ -108,14 +116,18 @@ func (w *worker) sendWrite(ctx context.Context, commitID *string, send func(cont
 	}
 }
 
-func (w *worker) commitMessages(ctx context.Context, request *client.CommitRequest) {
+func (w *worker) generateMessages() (messages [][]byte) {
 	for range w.random.IntN(5) {
-		request.Messages = append(request.Messages,
-			[]byte(w.formatUniqueName()+strings.Repeat(" ", w.random.IntN(300))))
+		messages = append(messages, []byte(w.formatUniqueName()+strings.Repeat(" ", w.random.IntN(300))))
 	}
 	if w.random.IntN(largeCommitInterval) == 0 {
-		request.Messages = append(request.Messages, w.generateLargeMessage())
+		messages = append(messages, w.generateLargeMessage())
 	}
+	return messages
+}
+
+func (w *worker) commitMessages(ctx context.Context, request *client.CommitRequest) {
+	request.Messages = w.generateMessages()
 	w.sendWrite(ctx, &request.CommitId, func(ctx context.Context) error {
 		endCall := w.load.beginCall(w.index)
 		response, err := w.client.Commit(ctx, request)

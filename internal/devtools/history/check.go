@@ -22,6 +22,7 @@ const (
 	PropertyExplicitRefusal Property = "promise 6 (refusal without effect)"
 	PropertyDeletion        Property = "promise 7 (removed data stays removed)"
 	PropertyDeduplication   Property = "deduplication"
+	PropertyFencing         Property = "fencing"
 	PropertyLinearizability Property = "linearizability"
 	// PropertyUndecided means that the search reached Options.StepLimit without finding a valid order.
 	PropertyUndecided Property = "undecided"
@@ -75,6 +76,8 @@ func Check(operations []Operation, options Options) []Violation {
 		session := sessions[id]
 		session.mergeRetries()
 		session.indexMessages()
+		session.resolveDuplicates()
+		session.addExpirations()
 		session.checkPromises()
 		session.checkReplayRefusals(options.DedupWindow)
 		if len(session.violations) == 0 {

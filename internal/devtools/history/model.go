@@ -41,7 +41,10 @@ type stateKey struct {
 	firstIndex, nextIndex  uint64
 	messageHash, dedupHash uint64
 	metadata               uint64
-	exportCount            int
+	writerState
+	// earliestTime precedes every later effect. Only an expiration raises it.
+	earliestTime int64
+	exportCount  int
 	// uncertainRunLength counts the uncertain writes since the last other write.
 	uncertainRunLength int
 	// hasEnded is set after the last certain event. The remaining uncertain writes never took effect.
@@ -65,6 +68,14 @@ func mixHash(values ...uint64) (hash uint64) {
 
 // applyEvent reports whether the event's result is possible in this state, and applies its effect.
 func (s *sessionState) applyEvent(e *event) bool {
+	if e.expiredCommit != nil {
+		if s.ttlSource != e.expiredCommit {
+			return false
+		}
+		s.earliestTime = s.expiryTime
+	} else if s.earliestTime != 0 && e.ReturnTime < s.earliestTime && !e.isUncertain() {
+		return false
+	}
 	switch e.Kind {
 	case KindCommit, KindDelete:
 		return s.applyWrite(e)
@@ -82,9 +93,9 @@ func (s *sessionState) applyEvent(e *event) bool {
 	}
 	if e.Kind == KindStat {
 		return e.Result.FirstIndex == s.firstIndex && e.Result.NextIndex == s.nextIndex &&
-			e.Result.Metadata == s.metadata
+			e.Result.Metadata == s.metadata && s.matchesStat(&e.Result)
 	}
-	return s.matchesRead(&e.Request, &e.Result)
+	return e.Result.IsClosed == s.isClosed && s.matchesRead(&e.Request, &e.Result)
 }
 
 // observeVersion reports whether version, with 0 for a missing session, can be the current one.
@@ -113,6 +124,9 @@ func (s *sessionState) applyWrite(write *event) bool {
 		}
 		return write.Error == errorReused
 	}
+	if expectedError := s.getWriterError(&write.Request); expectedError != "" || isWriterError(write.Error) {
+		return write.Error == expectedError && s.matchesWriterError(write)
+	}
 	expectedVersion := write.Request.ExpectedVersion
 	switch write.Error {
 	case errorReused, errorReplayed:
@@ -135,7 +149,7 @@ func (s *sessionState) applyWrite(write *event) bool {
 	}
 	existed := s.exists
 	s.exists, s.firstIndex, s.nextIndex, s.lastMessage, s.messageHash = false, 0, 0, nil, 0
-	s.metadata = 0
+	s.metadata, s.writerState = 0, writerState{}
 	if write.Error == errorUnknown {
 		return existed || write.isCommitIDShared // A delete without any effect is left for the end.
 	}
@@ -161,7 +175,7 @@ func (s *sessionState) applyCommit(commit *event) bool {
 		s.lastMessage = s.findMessageBefore(*request.TruncateFrom)
 		s.firstIndex, s.nextIndex = min(s.firstIndex, *request.TruncateFrom), *request.TruncateFrom
 	}
-	if commit.isObserved && commit.observedFirstIndex != s.nextIndex {
+	if commit.observedFirstIndex != nil && *commit.observedFirstIndex != s.nextIndex {
 		return false
 	}
 	s.exists, s.version = true, versionBound{s.version.value + 1, false}
@@ -182,6 +196,7 @@ func (s *sessionState) applyCommit(commit *event) bool {
 	if request.Metadata != nil {
 		s.metadata = *request.Metadata
 	}
+	s.applyWriterOptions(commit)
 	s.messageHash = s.lastMessage.getHash()
 	return true
 }

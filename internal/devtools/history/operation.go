@@ -9,6 +9,7 @@ package history
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -38,6 +39,11 @@ const (
 	errorInvalid  = "invalid_argument"
 	// errorReplayed is commit_id_reused with is_expired: the same request was applied before.
 	errorReplayed = "commit_id_replayed"
+	errorFenced   = "writer_fenced"
+	errorClosed   = "session_closed"
+	errorGap      = "sequence_gap"
+	// errorDuplicate is a success with duplicate, which has no effect either.
+	errorDuplicate = "duplicate_sequence"
 )
 
 // Call says who called an operation and when. Times are nanoseconds on a clock common to all clients.
@@ -76,20 +82,31 @@ type Request struct {
 	IsRecent bool `json:"recent,omitempty"`
 	// Metadata is nil if a commit keeps that of its session.
 	Metadata *uint64 `json:"metadata,omitempty"`
+
+	AcquiresWriter  bool    `json:"acquire_writer,omitempty"`
+	WriterEpoch     uint64  `json:"writer_epoch,omitempty"`
+	Sequence        uint64  `json:"sequence,omitempty"`
+	Closes          bool    `json:"close,omitempty"`
+	TTLMilliseconds *uint64 `json:"ttl_ms,omitempty"`
 }
 
 // Result holds the response fields of all kinds.
 type Result struct {
 	// Version is also the current version of a version_conflict.
-	Version    uint64   `json:"version,omitempty"`
-	FirstIndex uint64   `json:"first_index,omitempty"`
-	NextIndex  uint64   `json:"next_index,omitempty"`
-	CommitTime int64    `json:"commit_time,omitempty"`
-	Messages   []uint64 `json:"messages,omitempty"`
-	HasMore    bool     `json:"has_more,omitempty"`
-	IsDeleted  bool     `json:"deleted,omitempty"`
-	IsFlushed  bool     `json:"flushed,omitempty"`
-	Metadata   uint64   `json:"metadata,omitempty"`
+	Version         uint64   `json:"version,omitempty"`
+	FirstIndex      uint64   `json:"first_index,omitempty"`
+	NextIndex       uint64   `json:"next_index,omitempty"`
+	CommitTime      int64    `json:"commit_time,omitempty"`
+	Messages        []uint64 `json:"messages,omitempty"`
+	HasMore         bool     `json:"has_more,omitempty"`
+	IsDeleted       bool     `json:"deleted,omitempty"`
+	IsFlushed       bool     `json:"flushed,omitempty"`
+	Metadata        uint64   `json:"metadata,omitempty"`
+	IsClosed        bool     `json:"closed,omitempty"`
+	TTLMilliseconds uint64   `json:"ttl_ms,omitempty"`
+	WriterEpoch     uint64   `json:"writer_epoch,omitempty"`
+	// Sequence is also the expected one of a sequence_gap.
+	Sequence uint64 `json:"sequence,omitempty"`
 	// CommitTimes is empty, or has an element for each message of a read.
 	CommitTimes []int64 `json:"commit_times,omitempty"`
 	// Sessions is the page of a list.
@@ -141,8 +158,11 @@ func newOperation(kind Kind, call Call, sessionID string, request Request, resul
 		operation.Result = result
 	case protocolError.GetIsExpired() && protocolError.Code == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED:
 		operation.Error = errorReplayed
+	case isProtocolError && strings.HasSuffix(protocolError.Message, "run qcommit upgrade finalize"):
+		operation.Error = "not_finalized" // Unlike other invalid arguments, this one does not depend on the session.
 	case isProtocolError:
 		operation.Error, operation.Result.Version = protocolError.Code.Name(), protocolError.CurrentVersion
+		operation.Result.Sequence = protocolError.ExpectedSequence
 	default:
 		operation.Error = errorUnknown
 	}
@@ -162,21 +182,28 @@ func NewCommit(call Call, request *pb.CommitRequest, response *pb.CommitResponse
 	if request.Metadata != nil {
 		metadata = new(DigestMetadata(request.Metadata))
 	}
-	return newOperation(KindCommit, call, request.SessionId, Request{
+	operation := newOperation(KindCommit, call, request.SessionId, Request{
 		CommitID: request.CommitId, Messages: DigestMessages(request.Messages), Metadata: metadata,
 		ExpectedVersion: clonePointer(request.ExpectedVersion),
 		TruncateFrom:    clonePointer(request.TruncateFrom), TrimBefore: clonePointer(request.TrimBefore),
+		AcquiresWriter: request.AcquireWriter, WriterEpoch: request.WriterEpoch, Sequence: request.Sequence,
+		Closes: request.Close, TTLMilliseconds: clonePointer(request.TtlMs),
 	}, Result{
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
-		CommitTime: response.GetCommitTime(),
+		CommitTime: response.GetCommitTime(), WriterEpoch: response.GetWriterEpoch(),
 	}, err)
+	if operation.Error == "" && response.GetDuplicate() {
+		operation.Error = errorDuplicate
+	}
+	return operation
 }
 
 // NewDelete describes a delete.
 func NewDelete(call Call, request *pb.DeleteRequest, response *pb.DeleteResponse, err error) Operation {
-	return newOperation(KindDelete, call, request.SessionId,
-		Request{CommitID: request.CommitId, ExpectedVersion: clonePointer(request.ExpectedVersion)},
-		Result{IsDeleted: response.GetDeleted()}, err)
+	return newOperation(KindDelete, call, request.SessionId, Request{
+		CommitID: request.CommitId, ExpectedVersion: clonePointer(request.ExpectedVersion),
+		WriterEpoch: request.WriterEpoch,
+	}, Result{IsDeleted: response.GetDeleted()}, err)
 }
 
 // NewRead describes one page of a read.
@@ -186,7 +213,7 @@ func NewRead(call Call, request *pb.ReadRequest, response *pb.ReadResponse, err 
 	}, Result{
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
 		Messages: DigestMessages(response.GetMessages()), HasMore: response.GetHasMore(),
-		CommitTimes: response.GetCommitTimes(),
+		CommitTimes: response.GetCommitTimes(), IsClosed: response.GetClosed(),
 	}, err)
 }
 
@@ -195,6 +222,8 @@ func NewStat(call Call, sessionID string, response *pb.StatResponse, err error) 
 	return newOperation(KindStat, call, sessionID, Request{}, Result{
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
 		IsFlushed: response.GetFlushed(), Metadata: DigestMetadata(response.GetMetadata()),
+		IsClosed: response.GetClosed(), TTLMilliseconds: response.GetTtlMs(),
+		WriterEpoch: response.GetWriterEpoch(), Sequence: response.GetSequence(),
 	}, err)
 }
 
@@ -230,5 +259,7 @@ func (o *Operation) hasSameContent(other *Operation) bool {
 	a, b := &o.Request, &other.Request
 	return o.Kind == other.Kind && slices.Equal(a.Messages, b.Messages) &&
 		isEqual(a.ExpectedVersion, b.ExpectedVersion) && isEqual(a.Metadata, b.Metadata) &&
-		isEqual(a.TruncateFrom, b.TruncateFrom) && isEqual(a.TrimBefore, b.TrimBefore)
+		isEqual(a.TruncateFrom, b.TruncateFrom) && isEqual(a.TrimBefore, b.TrimBefore) &&
+		a.AcquiresWriter == b.AcquiresWriter && a.WriterEpoch == b.WriterEpoch && a.Closes == b.Closes &&
+		isEqual(a.TTLMilliseconds, b.TTLMilliseconds)
 }

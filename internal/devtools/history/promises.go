@@ -24,6 +24,7 @@ func (s *sessionHistory) checkPromises() {
 	}
 	slices.SortStableFunc(commits, func(a, b *event) int { return cmp.Compare(a.Result.Version, b.Result.Version) })
 	s.checkCommitOrder(commits, deletes)
+	s.checkEpochs(commits)
 	removers := map[uint64]*event{}
 	for _, observer := range s.events {
 		messages := observer.getObservedMessages()

@@ -54,7 +54,8 @@ func (e *event) constrainsState() bool {
 	case "", errorUnknown, errorNotFound, errorConflict, errorReused, errorReplayed:
 		return true
 	}
-	return e.Error == errorInvalid && (e.Request.TruncateFrom != nil || e.Request.TrimBefore != nil)
+	return isWriterError(e.Error) ||
+		e.Error == errorInvalid && (e.Request.TruncateFrom != nil || e.Request.TrimBefore != nil)
 }
 
 // findOrder starts with short searches, because exhausting a restricted search can cost far more than
@@ -127,7 +128,7 @@ func (s *search) newModel() porcupine.Model {
 		Equal: func(a, b any) bool { return a.(*sessionState).stateKey == b.(*sessionState).stateKey },
 		Hash: func(value any) uint64 {
 			state := value.(*sessionState)
-			return mixHash(state.messageHash, state.version.value, state.firstIndex, state.nextIndex)
+			return mixHash(state.messageHash, state.version.value, state.firstIndex, state.nextIndex, state.sequence)
 		},
 	}
 }

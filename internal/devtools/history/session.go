@@ -14,12 +14,14 @@ import (
 // which is the call of the last flush that returned before the export began.
 type event struct {
 	Operation
-	// isObserved marks a write with an unknown outcome whose messages were read. ReturnTime is
-	// then the end of the first such observation.
+	// isObserved marks a write with an unknown outcome whose messages were read, or whose duplicate was answered.
+	// ReturnTime is then the end of such an observation.
 	isObserved bool
-	// observedFirstIndex is where that observation shows the commit. The search skips every order that would place it
+	// observedFirstIndex is nil, or where a read shows the commit. The search skips every order that would place it
 	// elsewhere.
-	observedFirstIndex uint64
+	observedFirstIndex *uint64
+	// expiredCommit is nil unless the event is the expiration of the TTL that this commit has set.
+	expiredCommit *event
 	// isCommitIDShared marks a write whose commit ID another event also has.
 	isCommitIDShared bool
 	// earlierExportCount is the number of exports that returned before this export began.
@@ -134,6 +136,12 @@ func (s *sessionHistory) addOperation(operation Operation) {
 		(!operation.isWrite() && operation.Error != "" && operation.Error != errorNotFound) {
 		return
 	}
+	if operation.Error == errorDuplicate {
+		// A client or a gateway may have applied the sequence by an earlier attempt of this very operation.
+		attempt := operation
+		attempt.Error, attempt.Result = errorUnknown, Result{}
+		s.events = append(s.events, &event{Operation: attempt})
+	}
 	added := &event{Operation: operation}
 	if operation.Kind == KindExport {
 		added.CallTime = math.MinInt64
@@ -158,7 +166,7 @@ func (s *sessionHistory) mergeRetries() {
 	eventsByCommitID := map[string][]*event{}
 	mayHaveEffect := func(e *event) bool { return e.Error == "" || e.Error == errorUnknown }
 	s.events = slices.DeleteFunc(s.events, func(attempt *event) bool {
-		commitID := attempt.Request.CommitID
+		commitID := attempt.Request.getRetryKey()
 		if commitID == "" {
 			return false
 		}
@@ -169,7 +177,8 @@ func (s *sessionHistory) mergeRetries() {
 			}
 		}
 		for _, other := range eventsByCommitID[commitID] {
-			other.isCommitIDShared, attempt.isCommitIDShared = true, true
+			attempt.isCommitIDShared = attempt.Request.CommitID != ""
+			other.isCommitIDShared = attempt.isCommitIDShared
 		}
 		eventsByCommitID[commitID] = append(eventsByCommitID[commitID], attempt)
 		return false
@@ -186,9 +195,9 @@ func (s *sessionHistory) mergeAttempt(first, attempt *event) {
 	}
 	a, b := first.Result, attempt.Result
 	if a.Version != b.Version || a.FirstIndex != b.FirstIndex || a.NextIndex != b.NextIndex ||
-		a.CommitTime != b.CommitTime || a.IsDeleted != b.IsDeleted {
-		s.reportViolation(PropertyDeduplication, []*event{first, attempt}, "commit ID %q has two different results",
-			first.Request.CommitID)
+		a.CommitTime != b.CommitTime || a.IsDeleted != b.IsDeleted || a.WriterEpoch != b.WriterEpoch {
+		s.reportViolation(PropertyDeduplication, []*event{first, attempt}, "%q has two different results",
+			first.Request.getRetryKey())
 	}
 	first.ReturnTime = min(first.ReturnTime, attempt.ReturnTime)
 }
@@ -212,7 +221,7 @@ func (s *sessionHistory) indexMessages() {
 			if commit != nil && commit.Error == errorUnknown &&
 				(!commit.isObserved || observer.ReturnTime < commit.ReturnTime) {
 				commit.isObserved, commit.ReturnTime = true, max(commit.CallTime, observer.ReturnTime)
-				commit.observedFirstIndex = message.index - uint64(s.sources[message.digest].offset)
+				commit.observedFirstIndex = new(message.index - uint64(s.sources[message.digest].offset))
 			}
 		}
 	}

@@ -787,8 +787,10 @@ type Run struct {
 	// deleted. It has no version above last_version, and newer runs have only such. A last_version of 0 means unknown.
 	CompleteAfterVersion uint64 `protobuf:"varint,17,opt,name=complete_after_version,json=completeAfterVersion,proto3" json:"complete_after_version,omitempty"`
 	LastVersion          uint64 `protobuf:"varint,18,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The lowest sum of update time and TTL in the session table. 0 means that no session has a TTL.
+	EarliestTtlDeadline int64 `protobuf:"varint,24,opt,name=earliest_ttl_deadline,json=earliestTtlDeadline,proto3" json:"earliest_ttl_deadline,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -978,6 +980,13 @@ func (x *Run) GetCompleteAfterVersion() uint64 {
 func (x *Run) GetLastVersion() uint64 {
 	if x != nil {
 		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *Run) GetEarliestTtlDeadline() int64 {
+	if x != nil {
+		return x.EarliestTtlDeadline
 	}
 	return 0
 }
@@ -1866,7 +1875,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\xe3\b\n" +
+	"entryCount\"\x97\t\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1894,7 +1903,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x0ehas_extensions\x18\x13 \x01(\bR\rhasExtensions\x12,\n" +
 	"\x12has_packed_extents\x18\x17 \x01(\bR\x10hasPackedExtents\x124\n" +
 	"\x16complete_after_version\x18\x11 \x01(\x04R\x14completeAfterVersion\x12!\n" +
-	"\flast_version\x18\x12 \x01(\x04R\vlastVersion\"\x8d\x03\n" +
+	"\flast_version\x18\x12 \x01(\x04R\vlastVersion\x122\n" +
+	"\x15earliest_ttl_deadline\x18\x18 \x01(\x03R\x13earliestTtlDeadline\"\x8d\x03\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +

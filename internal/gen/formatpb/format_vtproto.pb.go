@@ -263,6 +263,7 @@ func (m *Run) CloneVT() *Run {
 	r.HasPackedExtents = m.HasPackedExtents
 	r.CompleteAfterVersion = m.CompleteAfterVersion
 	r.LastVersion = m.LastVersion
+	r.EarliestTtlDeadline = m.EarliestTtlDeadline
 	if rhs := m.DataRanges; rhs != nil {
 		tmpContainer := make([]*PartitionRange, len(rhs))
 		for k, v := range rhs {
@@ -1163,6 +1164,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarliestTtlDeadline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestTtlDeadline))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasPackedExtents {
 		i--
@@ -2479,6 +2487,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.HasPackedExtents {
 		n += 3
+	}
+	if m.EarliestTtlDeadline != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarliestTtlDeadline))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4746,6 +4757,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPackedExtents = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestTtlDeadline", wireType)
+			}
+			m.EarliestTtlDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestTtlDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8754,6 +8784,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPackedExtents = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestTtlDeadline", wireType)
+			}
+			m.EarliestTtlDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestTtlDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,6 +76,7 @@ type flusher struct {
 	requests    flushRequests
 	lineage     leaderLineage
 	maintenance maintenance
+	expirer     ttlExpirer
 	// firstManifestIndex is the manifest's log index at the start. Maintenance of an older tree would have the range
 	// from before a split, or repeat the compactions of the previous leader.
 	firstManifestIndex uint64
@@ -108,6 +109,7 @@ func newFlusher(r *Replica, writer Writer) *flusher {
 	f.maintenance = maintenance{
 		flushTerm: term, addEdit: f.edits.addEdit, confirmPublication: f.lineage.confirmPublication,
 	}
+	f.expirer = ttlExpirer{maintenance: &f.maintenance, hasChanged: term.node.Runtime.NewSignal()}
 	f.splitter.hasCollectedAncestors = func() bool { return f.maintenance.maintainer.Load().HasCollectedAncestors() }
 	return f
 }
@@ -135,7 +137,9 @@ func (f *flusher) advance() {
 	if !f.maintenance.isStarted && f.lineage.mayWriteBucket() &&
 		f.state.Tree.Manifest().LogIndex >= f.firstManifestIndex {
 		f.maintenance.startTasks()
+		f.node.StartTask(f.expirer.run)
 	}
+	f.expirer.observeState()
 	if !f.state.IsPublicationPending {
 		f.requests.releaseWaiters(f.state.Published.FlushedIndex, &f.lineage, f.host.Now())
 	}

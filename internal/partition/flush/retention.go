@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // retentionBatchSize deletes are submitted every timeouts.RetentionBatchInterval.
@@ -53,7 +54,7 @@ func (t *maintenance) deleteIdleSessions(
 	ctx context.Context, settings clustersettings.Values, afterID string,
 ) (lastID string, hasMore bool, err error) {
 	if afterID == "" {
-		if err := t.updateClockSamples(ctx, settings.Retention); err != nil {
+		if err := t.updateClockSamples(ctx, settings.Retention, t.node.GetRetentionRetryDelay()/2); err != nil {
 			return "", false, err
 		}
 	}
@@ -74,8 +75,9 @@ func (t *maintenance) deleteIdleSessions(
 	return step.lastID, step.hasMore && err == nil, err
 }
 
-// updateClockSamples records the monotonic time since the last edit, until all flushes are older than retention.
-func (t *maintenance) updateClockSamples(ctx context.Context, retention time.Duration) error {
+// updateClockSamples records the monotonic time since the last edit once that exceeds minInterval, until all flushes
+// are older than retention.
+func (t *maintenance) updateClockSamples(ctx context.Context, retention, minInterval time.Duration) error {
 	flushed, err := t.AcquireTree(ctx)
 	if err != nil {
 		return err
@@ -84,7 +86,7 @@ func (t *maintenance) updateClockSamples(ctx context.Context, retention time.Dur
 	flushed.Release()
 	// A recent flush, or the scan of the previous leader, makes another edit unnecessary.
 	unrecordedTime := t.node.Runtime.Elapsed() - time.Duration(t.manifestAppliedAt.Load())
-	hasRecentEdit := unrecordedTime < t.node.GetRetentionRetryDelay()/2
+	hasRecentEdit := unrecordedTime < minInterval
 	edit := format.NewEdit(manifest)
 	if len(manifest.ClockSamples) == 0 && len(manifest.Runs) > 0 {
 		// The runs are from a restore or an older release. This sample protects them from later jumps.
@@ -106,7 +108,8 @@ func (r *Replica) RecordTimeForReturnedVoters() {
 	if voterCount > t.liveVoterCount && !t.isRecordingTime {
 		t.isRecordingTime = true
 		t.node.StartTask(func() {
-			_ = t.updateClockSamples(t.ctx, retention) // The next scan repeats the call, and logs its error.
+			// The next scan repeats the call, and logs its error.
+			_ = t.updateClockSamples(t.ctx, retention, t.node.GetRetentionRetryDelay()/2)
 			t.post(func() { t.isRecordingTime = false })
 		})
 	}
@@ -132,10 +135,7 @@ func scanRetentionStep(flushed *tree.Tree, cutoff int64, afterID string) (step r
 	scannedCount := 0
 	err = flushed.ScanIdleSessions(cutoff, afterID, func(sessionID string, head format.Head, isIdle bool) bool {
 		if isIdle {
-			step.deletes = append(step.deletes, backend.Write{
-				SessionID: sessionID, SessionHash: keyspace.HashSessionID(sessionID),
-				IsDelete: true, ExpectedVersion: &head.Version,
-			})
+			step.deletes = append(step.deletes, newExpiration(sessionID, head.Version))
 		}
 		scannedCount++
 		step.lastID = sessionID
@@ -145,23 +145,37 @@ func scanRetentionStep(flushed *tree.Tree, cutoff int64, afterID string) (step r
 	return step, err
 }
 
+// newExpiration returns a delete that fails if the session has changed since version.
+func newExpiration(sessionID string, version uint64) backend.Write {
+	return backend.Write{
+		SessionID: sessionID, SessionHash: keyspace.HashSessionID(sessionID), IsDelete: true, ExpectedVersion: &version,
+	}
+}
+
+// submitExpirations waits for the response to each of deletes, and counts the deleted sessions.
+func (r *Replica) submitExpirations(deletes []backend.Write, handleResponse func(*pb.Response)) (sessionCount int) {
+	if len(deletes) == 0 {
+		return 0
+	}
+	queue := backend.NewResultQueue(r.state.Node.Runtime)
+	r.shard.Submit(backend.Submission{Writes: deletes, Sink: backend.Sink{Queue: queue}})
+	for resultCount := 0; resultCount < len(deletes) && r.state.Node.Context.Err() == nil; {
+		for _, result := range queue.Take(r.state.Node.Context, sched.NoTimeout) {
+			resultCount++
+			if handleResponse(result.Response); result.Response.GetDelete().GetDeleted() {
+				sessionCount++
+			}
+		}
+	}
+	r.service.metrics.expirations.Add(float64(sessionCount))
+	return sessionCount
+}
+
 // deleteExpiredSessions submits deletes, and logs and counts those that succeed. The next scan repeats the others. It
 // logs no session ID, because erasure cannot reach a log. It does not block.
 func (r *Replica) deleteExpiredSessions(deletes []backend.Write, retention time.Duration) {
-	queue := backend.NewResultQueue(r.state.Node.Runtime)
-	r.shard.Submit(backend.Submission{Writes: deletes, Sink: backend.Sink{Queue: queue}})
 	r.state.Node.StartTask(func() {
-		sessionCount := 0
-		for resultCount := 0; resultCount < len(deletes) && r.state.Node.Context.Err() == nil; {
-			for _, result := range queue.Take(r.state.Node.Context, sched.NoTimeout) {
-				resultCount++
-				if result.Response.GetDelete().GetDeleted() {
-					sessionCount++
-				}
-			}
-		}
-		if sessionCount > 0 {
-			r.service.metrics.expirations.Add(float64(sessionCount))
+		if sessionCount := r.submitExpirations(deletes, func(*pb.Response) {}); sessionCount > 0 {
 			r.state.Logger.Info("deleted expired sessions",
 				"session_count", sessionCount, "retention", clustersettings.FormatDuration(retention))
 		}

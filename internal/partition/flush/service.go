@@ -1,5 +1,5 @@
 // Package flush moves a leader's buffer to the bucket, and compares each replica's log with the bucket. It also starts
-// the other work that edits a manifest: compaction, retention and splits.
+// the other work that edits a manifest: compaction, expiry and splits.
 package flush
 
 import (
@@ -39,7 +39,7 @@ func NewService(node *replica.Node) *Service {
 		node: node,
 		metrics: metrics{
 			flushes:     newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
-			expirations: newCounter("qcommit_expired_sessions_total", "Sessions deleted by the retention."),
+			expirations: newCounter("qcommit_expired_sessions_total", "Sessions deleted by a TTL or the retention."),
 			republications: newCounter("qcommit_republished_manifests_total",
 				"Published manifests that this node found missing or corrupt in the bucket."),
 		},

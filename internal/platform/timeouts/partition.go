@@ -61,8 +61,12 @@ const (
 	FragmentLatencyPeriod = 5 * time.Second
 )
 
-// The retention.
+// The retention and TTLs.
 const (
+	// MinTTLPassInterval is the least time between two searches of a leader for sessions whose TTL has ended.
+	MinTTLPassInterval = 250 * time.Millisecond
+	// VersionAgeResolution bounds the time by which a leader underestimates the age of a recent commit.
+	VersionAgeResolution = 125 * time.Millisecond
 	// RetentionBatchInterval separates the batches of deletes of one scan.
 	RetentionBatchInterval = 50 * time.Millisecond
 	// MaxRetentionInterval bounds the time between two scans.

@@ -25,6 +25,7 @@ func TestPartitionDurationsAreOrdered(t *testing.T) {
 		{MaxRoundInterval, KeepaliveInterval, "rounds are rarer than keepalives"},
 		{Proposal, FragmentLatencyPeriod, "one stalled fragment becomes the minimum latency"},
 		{RetentionBatchInterval, MaxRetentionRetryDelay, "a failing scan runs faster than a working one"},
+		{VersionAgeResolution, MinTTLPassInterval, "an underestimated age delays an expiry by more than one pass"},
 		{MaxRetentionRetryDelay, MaxRetentionInterval, "a failure postpones the next scan"},
 		{ManifestTimesInterval, MaxRetentionRetryDelay / 4, "a restart loses a whole step of a manifest's age"},
 	} {

@@ -134,3 +134,18 @@ func GetTTLDeadline(updateTime int64, extensions Extensions) int64 {
 	}
 	return 0
 }
+
+// GetEarliestTTLDeadline returns 0 if no run of manifest, which may be nil, has a session with a TTL.
+func GetEarliestTTLDeadline(manifest *Manifest) (deadline int64) {
+	for _, run := range manifest.GetRuns() {
+		deadline = GetOlderTime(deadline, run.EarliestTtlDeadline)
+	}
+	return deadline
+}
+
+// KeepForSubstitute returns those of e that the substitute for a later, lost head takes. That head may have had
+// another size, and may have removed the TTL.
+func (e Extensions) KeepForSubstitute() Extensions {
+	values := e.Decode()
+	return (&ExtensionValues{IsClosed: values.IsClosed, unknown: values.unknown}).Encode()
+}

@@ -29,3 +29,13 @@ func (t *Tree) ScanIdleSessions(
 	}
 	return sessions.Err
 }
+
+// ScanRunHeads visits the heads that one run has in the tree's range. Newer runs may have replaced them.
+func (t *Tree) ScanRunHeads(runIndex int, visit func(sessionID string, head format.Head)) error {
+	sessions := NewSessionIterator([]RunReader{t.OpenRun(runIndex)}, keyspace.GetRange(t.manifest), "")
+	sessions.skipsExtents = true
+	for sessions.Next() {
+		visit(sessions.ID, sessions.Head)
+	}
+	return sessions.Err
+}

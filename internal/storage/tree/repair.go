@@ -191,7 +191,8 @@ func (r *repairer) addSubstitute(session *sessionRepair, older format.Head) {
 		version := r.Manifest.HistoryVersion
 		entry.head = format.Head{
 			Version: version, RewriteVersion: version, FirstIndex: older.FirstIndex, NextIndex: older.NextIndex + 1,
-			UpdateTime: max(older.UpdateTime, r.Now), Metadata: older.Metadata, Extensions: older.Extensions,
+			UpdateTime: max(older.UpdateTime, r.Now), Metadata: older.Metadata,
+			Extensions: older.Extensions.KeepForSubstitute(),
 		}
 		lost := writer.newLostExtent(writer.uncertainObject, older.NextIndex, entry.head.NextIndex)
 		entry.extents = append(entry.extents, lost)

@@ -97,6 +97,7 @@ type runWriter struct {
 	segmentExtentCount int
 
 	sessionCount, liveBytes, uploadedBytes int64
+	earliestTTLDeadline                    int64
 	oldestUpdateTime                       int64
 	hasPackedExtent                        bool
 }
@@ -272,6 +273,8 @@ func (w *runWriter) finishSession(sessionID string, head format.Head) {
 	w.extents = w.extents[:0]
 	w.sessionCount++
 	w.oldestUpdateTime = format.GetOlderTime(w.oldestUpdateTime, head.UpdateTime)
+	w.earliestTTLDeadline = format.GetOlderTime(w.earliestTTLDeadline,
+		format.GetTTLDeadline(head.UpdateTime, head.Extensions))
 	w.pacer.CountBytes(entryCost)
 }
 
@@ -283,6 +286,7 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	}
 	run := w.newRun()
 	run.Sessions, run.ObjectCount, run.LiveBytes = w.sessions.Finish(), int64(len(w.objects)), w.liveBytes
+	run.EarliestTtlDeadline = w.earliestTTLDeadline
 	run.Requests = finishOptionalTable(w.requests)
 	run.HasDigestFilter = run.Requests != nil && !w.omitsDigestFilter
 	run.Removals = finishOptionalTable(w.removals)
