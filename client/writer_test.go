@@ -104,6 +104,23 @@ func TestWriterBoundsItsBufferAndOutlivesCanceledWaits(t *testing.T) {
 	}
 }
 
+func TestFencedRetryOfASequenceHasAnUnknownOutcome(t *testing.T) {
+	cluster, c := startClient(t, 1, Options{})
+	writer := mustAcquireWriter(t, c, "s", WriterOptions{})
+	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
+		if response := execute(); response.Error != nil {
+			return response
+		}
+		request.Commit = &CommitRequest{SessionId: "s", AcquireWriter: true}
+		execute()
+		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN}}
+	})
+	_, err := writer.Commit(t.Context(), newCommit("s", "a"))
+	if details, _ := errors.AsType[*Error](err); !errors.Is(err, ErrOutcomeUnknown) || !details.IsFenced {
+		t.Errorf("the commit was applied before the fencing and returned %v, expected outcome_unknown", err)
+	}
+}
+
 func TestClosingTheClientFailsAWriter(t *testing.T) {
 	cluster, c := startClient(t, 1, Options{})
 	writer := mustAcquireWriter(t, c, "s", WriterOptions{MaxInFlightCount: 1})

@@ -163,6 +163,8 @@ func (r *runner) waitForResults(inCallOrder bool) {
 			case actual.Error != expected.ExpectedError || !slices.Equal(actual.Messages, expected.ExpectedMessages):
 				r.failStep("result = %+v; expected the error %q and the messages %q",
 					actual, expected.ExpectedError, expected.ExpectedMessages)
+			case actual.IsFenced != expected.IsFenced:
+				r.failStep("result = %+v; expected is_fenced to be %t", actual, expected.IsFenced)
 			case inCallOrder && actual.ID != r.resultCount:
 				r.failStep("call %d completed before call %d", actual.ID, r.resultCount)
 			}

@@ -1,5 +1,5 @@
-// Package sdkconformance checks that an SDK follows docs/sdk-rules.md. Each scenario in scenarios/ scripts a fake
-// cluster of three nodes, of which node 0 leads the only partition. scenario_test.go defines the steps.
+// Package sdkconformance checks that an SDK follows docs/sdk-rules.md and docs/writers.md. Each scenario in scenarios/
+// scripts a fake cluster of three nodes, of which node 0 leads the only partition. scenario_test.go defines the steps.
 //
 // The SDK runs in a driver process, whose command is $QCOMMIT_SDK_DRIVER. The default is godriver, and the check.sh of
 // each other SDK sets its own. A driver's argument is a JSON object with endpoints and an optional token. Each line of
@@ -11,4 +11,8 @@
 //
 //	{"id": 1, "error": "unavailable", "detail": "the error's text"}
 //	{"id": 2, "messages": ["a"]}
+//	{"id": 3, "error": "outcome_unknown", "is_fenced": true}
+//
+// The operation acquire_writer creates the session's writer object, with timeout_ms as its timeout. The operations
+// append, flush_writer and close_session call its methods, in the order of their lines.
 package sdkconformance

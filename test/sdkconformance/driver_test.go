@@ -32,6 +32,7 @@ type result struct {
 	ID            int
 	Error, Detail string
 	Messages      []string
+	IsFenced      bool `json:"is_fenced"`
 }
 
 type driver struct {

@@ -62,7 +62,12 @@ type call struct {
 	AfterVersion    *uint64 `json:"after_version,omitempty" yaml:"after_version"`
 	WaitMs          int     `json:"wait_ms,omitempty" yaml:"wait_ms"`
 	TimeoutMs       int     `json:"timeout_ms" yaml:"timeout_ms"`
+	AcquiresWriter  bool    `json:"acquire_writer,omitempty" yaml:"acquire_writer"`
+	WriterEpoch     uint64  `json:"writer_epoch,omitempty" yaml:"writer_epoch"`
+	Sequence        uint64  `json:"sequence,omitempty"`
+	Closes          bool    `json:"close,omitempty" yaml:"close"`
 
+	IsFenced         bool     `json:"-" yaml:"is_fenced"`
 	ExpectedError    string   `json:"-" yaml:"error"`
 	ExpectedMessages []string `json:"-" yaml:"messages"`
 }
@@ -89,7 +94,9 @@ type bounds *[2]int
 // expectedTraffic checks only the fields that are set.
 type expectedTraffic struct {
 	// Nodes has the receiver of each attempt.
-	Nodes           []int
+	Nodes []int
+	// Sequences has the sequence of each attempt, or 0.
+	Sequences       []uint64
 	AttemptCount    bounds `yaml:"attempt_count"`
 	WatchCount      bounds `yaml:"watch_count"`
 	PingCount       bounds `yaml:"ping_count"`

@@ -28,8 +28,12 @@ func (r *runner) checkBounds(name string, actual int, expected bounds) {
 
 func (r *runner) checkTraffic(expected expectedTraffic, actual fakecluster.Traffic) {
 	var nodes []int
+	var sequences []uint64
 	for _, attempt := range actual.Attempts {
-		nodes = append(nodes, attempt.NodeIndex)
+		nodes, sequences = append(nodes, attempt.NodeIndex), append(sequences, attempt.Request.Commit.GetSequence())
+	}
+	if expected.Sequences != nil && !slices.Equal(sequences, expected.Sequences) {
+		r.failStep("the attempts have the sequences %v; expected %v", sequences, expected.Sequences)
 	}
 	if expected.Nodes != nil && !slices.Equal(nodes, expected.Nodes) {
 		r.failStep("the attempts went to the nodes %v; expected %v", nodes, expected.Nodes)

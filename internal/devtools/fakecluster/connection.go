@@ -73,6 +73,13 @@ func (c *connection) answerRequests(requests []*pb.Request) {
 	interceptor := c.node.cluster.getInterceptor()
 	reply := &pb.ResponseBatch{}
 	for _, request := range requests {
+		if backend.GetExtensionOptions(request.Commit).HasAny() || request.Delete.GetWriterEpoch() != 0 {
+			// A real node accepts this, but one of release 0.4.0 would apply it without its conditions.
+			reply.Responses = append(reply.Responses, &pb.Response{
+				Id: request.Id, Error: backend.NewInvalidArgumentError("the write needs commit_v3 or delete_v2"),
+			})
+			continue
+		}
 		backend.MoveFromVersionedField(request)
 		response := interceptor(c.node.index, request, func() *pb.Response { return c.node.execute(request) })
 		if response != nil {

@@ -16,7 +16,7 @@ import (
 const PageMessageCount = 100
 
 // EpochBase is the difference between a writer epoch and the version of its acquisition. No TTL expires.
-const EpochBase = 1 << 40
+const EpochBase = 1000
 
 type state struct {
 	lastVersion uint64

@@ -3,6 +3,7 @@ package fakecluster
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -46,6 +47,8 @@ func (t *Traffic) addBatch(nodeIndex int, batch *pb.RequestBatch, isPing bool) {
 	}
 	t.WatchCount += len(batch.WatchedRoutes.GetRoutes())
 	for _, request := range batch.Requests {
-		t.Attempts = append(t.Attempts, Attempt{nodeIndex, request, time.Now()})
+		recorded := request.CloneVT()
+		backend.MoveFromVersionedField(recorded)
+		t.Attempts = append(t.Attempts, Attempt{nodeIndex, recorded, time.Now()})
 	}
 }

@@ -7,6 +7,17 @@ import sys
 
 import qcommit
 
+writers = {}
+
+
+async def call_writer(writer, call):
+    if call["operation"] == "append":
+        await writer.append(call["message"].encode())
+    elif call["operation"] == "flush_writer":
+        await writer.flush()
+    else:
+        await writer.close_session(call["message"].encode())
+
 
 async def execute_call(client, call):
     session_id, timeout = call["session"], call["timeout_ms"] / 1000
@@ -15,10 +26,15 @@ async def execute_call(client, call):
         page = await client.read(session_id, after_version=call.get("after_version"), wait=wait, timeout=timeout)
         return [message.decode() for message in page.messages]
     options = {"commit_id": call.get("commit_id"), "expected_version": call.get("expected_version"), "timeout": timeout}
+    options |= {name: call[name] for name in ("acquire_writer", "writer_epoch", "sequence", "close") if name in call}
     if call["operation"] == "delete":
         await client.delete(session_id, **options)
-    else:
+    elif call["operation"] == "commit":
         await client.commit(session_id, [call["message"].encode()], **options)
+    elif call["operation"] == "acquire_writer":
+        writers[session_id] = await client.acquire_writer(session_id, timeout=timeout)
+    else:
+        await call_writer(writers[session_id], call)
     return []
 
 
@@ -31,7 +47,7 @@ async def print_result(client, call):
     try:
         result = {"messages": await execute_call(client, call)}
     except qcommit.QCommitError as error:
-        result = {"error": get_error_code(error), "detail": str(error)}
+        result = {"error": get_error_code(error), "detail": str(error), "is_fenced": getattr(error, "is_fenced", False)}
     print(json.dumps({"id": call["id"], **result}), flush=True)
 
 

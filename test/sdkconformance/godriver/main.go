@@ -29,6 +29,10 @@ type call struct {
 	AfterVersion    *uint64 `json:"after_version"`
 	WaitMs          uint32  `json:"wait_ms"`
 	TimeoutMs       uint32  `json:"timeout_ms"`
+	AcquiresWriter  bool    `json:"acquire_writer"`
+	WriterEpoch     uint64  `json:"writer_epoch"`
+	Sequence        uint64  `json:"sequence"`
+	Closes          bool    `json:"close"`
 }
 
 type result struct {
@@ -36,9 +40,13 @@ type result struct {
 	Error    string   `json:"error"`
 	Detail   string   `json:"detail"`
 	Messages []string `json:"messages"`
+	IsFenced bool     `json:"is_fenced"`
 }
 
 var outputMutex sync.Mutex
+
+// writers is keyed by session ID. Only the main goroutine uses it.
+var writers = map[string]*client.Writer{}
 
 func main() {
 	var config configuration
@@ -72,12 +80,14 @@ func startCall(sdk *client.Client, c call) {
 	case "commit":
 		request := &client.CommitRequest{
 			SessionId: c.Session, Messages: [][]byte{[]byte(c.Message)}, CommitId: c.CommitID,
-			ExpectedVersion: c.ExpectedVersion,
+			ExpectedVersion: c.ExpectedVersion, AcquireWriter: c.AcquiresWriter, WriterEpoch: c.WriterEpoch,
+			Sequence: c.Sequence, Close: c.Closes,
 		}
 		sdk.CommitAsync(ctx, request, func(_ *client.CommitResponse, err error) { finish(nil, err) })
 	case "delete":
 		go func() {
-			_, err := sdk.Delete(ctx, &client.DeleteRequest{SessionId: c.Session, CommitId: c.CommitID})
+			request := &client.DeleteRequest{SessionId: c.Session, CommitId: c.CommitID, WriterEpoch: c.WriterEpoch}
+			_, err := sdk.Delete(ctx, request)
 			finish(nil, err)
 		}()
 	case "read":
@@ -87,14 +97,32 @@ func startCall(sdk *client.Client, c call) {
 			finish(page.GetMessages(), err)
 		}()
 	default:
-		log.Fatalf("operation is %q; expected commit, delete or read", c.Operation)
+		finish(nil, callWriter(ctx, sdk, c))
 	}
+}
+
+// callWriter blocks later calls. No scenario starts one before the result.
+func callWriter(ctx context.Context, sdk *client.Client, c call) (err error) {
+	switch writer := writers[c.Session]; c.Operation {
+	case "acquire_writer":
+		options := client.WriterOptions{Timeout: time.Duration(c.TimeoutMs) * time.Millisecond}
+		writers[c.Session], err = sdk.AcquireWriter(ctx, &client.CommitRequest{SessionId: c.Session}, options)
+	case "append":
+		err = writer.Append(ctx, []byte(c.Message))
+	case "flush_writer":
+		err = writer.Flush(ctx)
+	case "close_session":
+		_, err = writer.CloseSession(ctx, []byte(c.Message))
+	default:
+		log.Fatalf("operation is %q; expected one of ../doc.go", c.Operation)
+	}
+	return err
 }
 
 func printResult(id int, messages [][]byte, err error) {
 	output := result{ID: id}
 	if details, isRequestError := errors.AsType[*client.Error](err); isRequestError {
-		output.Error, output.Detail = details.Code.Name(), details.Message
+		output.Error, output.Detail, output.IsFenced = details.Code.Name(), details.Message, details.IsFenced
 	} else {
 		exitOnError(err)
 	}
