@@ -5,11 +5,11 @@
 // replacement are consecutive, because its trim would leave the items between them stored but invisible.
 import { randomUUID } from "node:crypto";
 import { finishWrite } from "./applied-write.js";
-import type { QcommitClient } from "./client.js";
 import { fitsInCommit } from "./commit-limits.js";
 import { retryOnConflict } from "./concurrency.js";
 import { HistoryChangedError, NotFoundError, OutcomeUnknownError } from "./errors.js";
 import type { Message, Page } from "./types.js";
+import type { WriterFence } from "./writer-fence.js";
 
 const formatVersion = 1;
 const controlPrefix = Buffer.from('["qcommit",');
@@ -118,12 +118,12 @@ function splitMessages(content: Buffer): Buffer[] {
 /** Reads and writes the messages of one session. Each write is atomic, whatever its size. */
 export class HistoryStore {
   constructor(
-    private readonly client: QcommitClient,
+    private readonly fence: WriterFence,
     private readonly sessionId: string,
   ) {}
 
   async readHistory(lastCount?: number): Promise<History> {
-    return assembleHistory(await retryOnConflict(() => this.client.readAll(this.sessionId, { lastCount })));
+    return assembleHistory(await retryOnConflict(() => this.fence.client.readAll(this.sessionId, { lastCount })));
   }
 
   /** Returns the fields of the session's position that the write has changed. */
@@ -131,7 +131,7 @@ export class HistoryStore {
     const { kind, expectedVersion } = mode;
     if (fitsInCommit(messages)) {
       const options = { expectedVersion, truncateFrom: kind === "replace" ? 0 : undefined };
-      const { version, firstIndex, nextIndex } = await this.client.commit(this.sessionId, messages, options);
+      const { version, firstIndex, nextIndex } = await this.fence.commit(this.sessionId, messages, options);
       return kind === "replace" ? { version, firstIndex, nextIndex } : { version, nextIndex };
     }
     const content = joinMessages(messages);
@@ -156,7 +156,7 @@ export class HistoryStore {
       return this.writeMessages(messages, { kind: "replace", expectedVersion });
     }
     const truncateFrom = history.nextIndex - removedCount;
-    const { version, nextIndex } = await this.client.commit(this.sessionId, suffix, { expectedVersion, truncateFrom });
+    const { version, nextIndex } = await this.fence.commit(this.sessionId, suffix, { expectedVersion, truncateFrom });
     return { version, nextIndex };
   }
 
@@ -164,14 +164,14 @@ export class HistoryStore {
     const writeId = randomUUID();
     const isConditional = expectedVersion !== undefined || kind === "replace";
     const commitMessage = (message: string, version: number, trimBefore?: number) =>
-      this.client.commit(this.sessionId, [message], {
+      this.fence.commit(this.sessionId, [message], {
         expectedVersion: isConditional ? version : undefined,
         trimBefore,
       });
     const encodePart = (index: number) =>
       encodeControl("part", writeId, content.toString("base64", index * partSize, (index + 1) * partSize));
     const partCount = Math.ceil(content.length / partSize);
-    const initialPage = await this.client.readAll(this.sessionId, { lastCount: 0 });
+    const initialPage = await this.fence.client.readAll(this.sessionId, { lastCount: 0 });
     const firstPart = await commitMessage(encodePart(0), expectedVersion ?? initialPage.version);
     const { firstIndex } = firstPart;
     let lastPart = firstPart;
@@ -198,8 +198,8 @@ export class HistoryStore {
   /** Returns false if a message from `fromIndex` on may have been removed. */
   async #isIntact(fromIndex: number, expectedRewriteVersion: number): Promise<boolean> {
     try {
-      const { firstIndex } = await this.client.stat(this.sessionId);
-      const { rewriteVersion } = await this.client.read(this.sessionId, { lastCount: 0 });
+      const { firstIndex } = await this.fence.client.stat(this.sessionId);
+      const { rewriteVersion } = await this.fence.client.read(this.sessionId, { lastCount: 0 });
       return rewriteVersion === expectedRewriteVersion && firstIndex <= fromIndex;
     } catch (error) {
       if (error instanceof NotFoundError) return false;

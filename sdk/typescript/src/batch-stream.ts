@@ -70,8 +70,8 @@ export class BatchStream {
     if (!isDeferred) releaseBuffer(buffer);
   }
 
-  writeWatches(watches: pb.WatchedRoutes, onWritten: () => void): void {
-    this.#socket.write(encodeWatches(watches), onWritten);
+  writeWatches(watches: pb.WatchedRoutes, canceledIds: readonly number[], onWritten: () => void): void {
+    this.#socket.write(encodeWatches(watches, canceledIds), onWritten);
   }
 
   close(): void {

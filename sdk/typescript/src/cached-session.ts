@@ -10,6 +10,7 @@ import { getQueueTail, retryOnConflict, runExclusive } from "./concurrency.js";
 import { HistoryChangedError } from "./errors.js";
 import { DividedRecord, RecordAssembler } from "./record-parts.js";
 import type { CommitOptions } from "./types.js";
+import type { WriterFence } from "./writer-fence.js";
 
 const beginMarker = '{"formatVersion":2,"kind":"begin"}';
 const endMarker = '{"formatVersion":2,"kind":"end"}';
@@ -59,9 +60,14 @@ export abstract class CachedSession<State extends SessionState, Change> {
   #queueTail: object | undefined;
 
   constructor(
-    protected readonly client: QcommitClient,
+    protected readonly fence: WriterFence,
     protected readonly sessionId: string,
   ) {}
+
+  /** Only for reads. Every write goes through `fence`. */
+  protected get client(): QcommitClient {
+    return this.fence.client;
+  }
 
   get size(): number {
     return this.stateSize;
@@ -103,6 +109,16 @@ export abstract class CachedSession<State extends SessionState, Change> {
     return this.#queuedBatch.completion;
   }
 
+  /** Only the creation of a session is a compare-and-swap, so that an active writer cannot starve its successor. */
+  async acquireWriter(): Promise<number> {
+    let epoch = 0;
+    await this.runWrite(async () => {
+      const creation = this.version === 0 ? { expectedVersion: 0, metadata: this.createMetadata?.() } : {};
+      epoch = await this.fence.acquireEpoch(this.sessionId, creation);
+    });
+    return epoch;
+  }
+
   deleteSession(): Promise<void> {
     return this.runInOrder(() => this.deleteStoredData());
   }
@@ -115,7 +131,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   protected async deleteStoredData(): Promise<void> {
     this.resetState();
-    await this.client.delete(this.sessionId);
+    await this.fence.delete(this.sessionId);
   }
 
   /** Runs `operation` after the earlier ones, and repeats it on a refreshed state after a conflict. */
@@ -175,7 +191,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
     if (!records.some(isMissing)) return;
     if (this.hasIncompleteWrite) await this.#commitMessages([]);
     const messages = records.filter(isMissing).flatMap((record) => record.createParts());
-    for (const commit of splitCommits(messages)) await this.client.commit(this.sessionId, commit);
+    for (const commit of splitCommits(messages)) await this.fence.commit(this.sessionId, commit);
     await this.refreshState();
     if (!records.some(isMissing)) return;
     throw new HistoryChangedError(`session ${JSON.stringify(this.sessionId)} was truncated during a write in parts`);
@@ -189,7 +205,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   /** Deletes the reserved session, unless another writer has changed it. */
   protected async cancelReservation(): Promise<void> {
-    await this.client.delete(this.sessionId, { expectedVersion: this.version });
+    await this.fence.delete(this.sessionId, { expectedVersion: this.version });
     await this.refreshState();
   }
 
@@ -248,7 +264,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
   }
 
   async #commitMessages(messages: string[], options: CommitOptions = {}): Promise<Date> {
-    const result = await this.client.commit(this.sessionId, messages, {
+    const result = await this.fence.commit(this.sessionId, messages, {
       expectedVersion: this.version,
       truncateFrom: this.hasIncompleteWrite ? this.nextIndex : undefined,
       metadata: this.version === 0 ? this.createMetadata?.() : undefined,

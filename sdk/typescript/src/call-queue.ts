@@ -9,7 +9,7 @@ const maxPrecedingCommitIdCount = 16;
  * succeed in that order, by these invariants:
  *
  * 1. An attempt names the incomplete writes before it, and a leader that has not accepted them refuses
- *    it with OUT_OF_ORDER.
+ *    it with OUT_OF_ORDER. A sequence names only its predecessor, and the refusal is SEQUENCE_GAP.
  * 2. All attempts in flight are on one connection, in call order, so that refusal is rare.
  * 3. After a refusal, nothing is sent until no attempt is in flight. The queue then starts again from
  *    its first call.
@@ -51,12 +51,13 @@ export class CallQueue {
     while (this.#calls[this.#sendIndex]?.response) this.#sendIndex++;
     const call = this.#calls[this.#sendIndex];
     if (!call || this.inFlightCount >= this.#window) return undefined;
-    const precedingCommitIds = this.#getPrecedingCommitIds();
+    const precedingCommitIds = this.#getPrecedingCommitIds(call);
     return precedingCommitIds && { call, precedingCommitIds };
   }
 
   /** Records an attempt of the result of `getNextCall`. */
   recordAttempt(connection: Connection): void {
+    (this.#calls[this.#sendIndex] as Call).isPipelined = this.#sendIndex > 0;
     this.connection = connection;
     this.inFlightCount++;
     this.#sendIndex++;
@@ -86,16 +87,22 @@ export class CallQueue {
     if (index < this.#sendIndex) this.#sendIndex--;
   }
 
-  /** Returns the commit IDs whose acceptance proves that of all sent calls, or undefined if they are too many. */
-  #getPrecedingCommitIds(): string[] | undefined {
+  /** Returns the commit IDs whose acceptance proves that of all sent calls, or undefined if `call` must wait. */
+  #getPrecedingCommitIds(call: Call): string[] | undefined {
     const commitIds: string[] = [];
+    if (this.#sendIndex > 0 && isNextSequence(this.#calls[this.#sendIndex - 1] as Call, call)) return commitIds;
     for (let index = this.#sendIndex - 1; index >= 0; index--) {
-      if (commitIds.length === maxPrecedingCommitIdCount) return undefined;
-      const { commitId = "", hasCallerCommitId } = this.#calls[index] as Call;
+      const { commitId, hasCallerCommitId } = this.#calls[index] as Call;
+      if (!commitId || commitIds.length === maxPrecedingCommitIdCount) return undefined;
       commitIds.push(commitId);
       // A caller's ID may be a replay, which proves nothing about earlier calls.
       if (!hasCallerCommitId) break;
     }
     return commitIds;
   }
+}
+
+function isNextSequence({ operation: { commit: previous } }: Call, { operation: { commit } }: Call): boolean {
+  if (!previous?.sequence || !commit?.sequence) return false;
+  return commit.writerEpoch === previous.writerEpoch && commit.sequence === previous.sequence + 1;
 }

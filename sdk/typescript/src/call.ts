@@ -3,6 +3,7 @@ import type { Attempt, TrafficClass } from "./connection.js";
 import type { CreditWindow } from "./credits.js";
 import { estimateSize } from "./encoding.js";
 import { OutcomeUnknownError, type QcommitError, UnavailableError } from "./errors.js";
+import type { FramedSubscription } from "./subscription-set.js";
 import { convertFailure, isBackpressure, isLeaderFailure, isOverload, pb } from "./wire.js";
 
 /** The encoded size from which a commit uses the connection for large commits. */
@@ -30,9 +31,14 @@ export interface Target {
 /** One request with all its attempts. */
 export class Call {
   readonly size: number;
-  /** Undefined for a read. */
+  /** Undefined for a read, and empty for a commit with a sequence. */
   readonly commitId: string | undefined;
   hasCallerCommitId = false;
+  /** The attempt in flight was sent while an earlier write to its session was incomplete. */
+  isPipelined = false;
+  /** The request of a watch does not count toward the client's limits. */
+  isWatch = false;
+  subscription: FramedSubscription | undefined;
   readonly #expectedVersion: number;
   trafficClass: TrafficClass;
   /** The attempt in flight. */
@@ -73,7 +79,10 @@ export class Call {
   /** Moves a stat or a read of few messages to the connection for small writes, which saves a connection. */
   shareConnection(): void {
     const { read, stat } = this.operation;
-    const isSmallRead = read && !read.waitMs && (read.lastCount ?? (read.limit || Infinity)) <= maxSharedMessageCount;
+    // Pushes are small too, and share packets with the responses to commits.
+    const isSmallRead =
+      read &&
+      (read.pushCredit || (!read.waitMs && (read.lastCount ?? (read.limit || Infinity)) <= maxSharedMessageCount));
     if (isSmallRead) read.sizeLimit = maxSharedPageSize;
     if (isSmallRead || stat) this.trafficClass = "smallWrites";
   }
@@ -146,7 +155,9 @@ export class Call {
   /** Returns the error of a call whose last attempt ended with `failure`. */
   createError(failure: pb.Error): QcommitError {
     if (!this.isOutcomeUnknown || this.#isConclusive(failure)) return convertFailure(failure);
-    return this.#createOutcomeUnknownError(failure.message);
+    const error = this.#createOutcomeUnknownError(failure.message);
+    error.isFenced = failure.isFenced || failure.code === pb.ErrorCode.ERROR_CODE_WRITER_FENCED;
+    return error;
   }
 
   /** Returns the error of a call that a timeout, its signal or `close` has ended. */
@@ -163,18 +174,19 @@ export class Call {
   #isConclusive({ code, currentVersion, isExpired }: pb.Error): boolean {
     // Without isExpired, the refusal lasts only until the other request leaves the deduplication window.
     if (code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED) return isExpired;
+    const write = this.operation.commit ?? this.operation.delete;
+    // Without an epoch, a delayed attempt could reach a recreated session. A fenced writer's sequences are forgotten.
+    if (code === pb.ErrorCode.ERROR_CODE_SESSION_CLOSED) return write?.writerEpoch !== undefined;
+    if (code === pb.ErrorCode.ERROR_CODE_WRITER_FENCED) return this.commitId !== "";
     if (code !== pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT) return false;
     // A version is never reused, but "does not exist" can recur.
     return this.#expectedVersion > 0 && (currentVersion === 0 || currentVersion > this.#expectedVersion);
   }
 
-  #createOutcomeUnknownError(reason: string, options?: ErrorOptions): QcommitError {
-    const commitId = this.commitId ?? "";
-    return new OutcomeUnknownError(
-      `the write with commitId "${commitId}" may have been applied: ${reason}`,
-      commitId,
-      options,
-    );
+  #createOutcomeUnknownError(reason: string, options?: ErrorOptions): OutcomeUnknownError {
+    const { commitId = "" } = this;
+    const identity = commitId === "" ? `sequence ${this.operation.commit?.sequence}` : `commitId "${commitId}"`;
+    return new OutcomeUnknownError(`the write with ${identity} may have been applied: ${reason}`, commitId, options);
   }
 }
 

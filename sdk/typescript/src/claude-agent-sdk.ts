@@ -15,6 +15,7 @@ import {
   validateString,
   validateText,
 } from "./validation.js";
+import { WriterFence } from "./writer-fence.js";
 
 /** The number of summaries that a listing reads concurrently. */
 const listPageSize = 256;
@@ -33,16 +34,24 @@ export interface QcommitSessionStoreOptions {
  * operation is atomic against other workers and crashes.
  */
 export class QcommitSessionStore implements SessionStore {
-  readonly #client: QcommitClient;
+  readonly #fence: WriterFence;
   readonly #prefix: string;
   readonly #sessions: SessionCache<TranscriptSession>;
 
   constructor(client: QcommitClient, options: QcommitSessionStoreOptions = {}) {
     validateClient(client);
     validateOptions(options, adapterSchema);
-    this.#client = client;
+    this.#fence = new WriterFence(client);
     this.#prefix = options.prefix ?? "claude/";
-    this.#sessions = new SessionCache((sessionId) => new TranscriptSession(client, sessionId), options.cacheSize);
+    this.#sessions = new SessionCache((sessionId) => new TranscriptSession(this.#fence, sessionId), options.cacheSize);
+  }
+
+  /**
+   * Makes this store the writer of a session and its subagent transcripts, and returns the epoch. Once another writer
+   * has been acquired, its changes of the session fail with `WriterFencedError`. A store acquires a session only once.
+   */
+  async acquireWriter(key: Omit<SessionKey, "subpath">): Promise<number> {
+    return this.#sessions.useSession(this.#getSessionId(key), (session) => session.acquireWriter());
   }
 
   /** An entry whose `uuid` is already in the transcript replaces that entry at its index. */
@@ -75,9 +84,9 @@ export class QcommitSessionStore implements SessionStore {
     const summaries: SessionSummaryEntry[] = [];
     let cursor: string | undefined;
     do {
-      const page = await this.#client.list({ prefix, cursor, limit: listPageSize });
+      const page = await this.#fence.client.list({ prefix, cursor, limit: listPageSize });
       const reads = page.sessions.map(async ({ sessionId, updateTime }) => {
-        const data = await new TranscriptSession(this.#client, sessionId).readSummaryData();
+        const data = await new TranscriptSession(this.#fence, sessionId).readSummaryData();
         return data ? [{ sessionId: unescape(sessionId.slice(prefix.length)), mtime: updateTime.getTime(), data }] : [];
       });
       summaries.push(...(await Promise.all(reads)).flat());

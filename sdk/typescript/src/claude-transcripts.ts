@@ -107,7 +107,7 @@ export class TranscriptSession extends CachedSession<Transcripts, Append> {
    * the other writer needs three.
    */
   protected override async prepareAppendRetry(conflictCount: number): Promise<void> {
-    if (conflictCount >= starvedConflictCount) await this.client.commit(this.sessionId, []);
+    if (conflictCount >= starvedConflictCount) await this.fence.commit(this.sessionId, []);
   }
 
   protected async encodeChanges(appends: Append[]): Promise<object[]> {

@@ -1,7 +1,7 @@
 import { createCommitId } from "./commit-id.js";
-import { formatCursor, parseCursor } from "./cursor.js";
+import { createCursorFormatter, parseCursor } from "./cursor.js";
 import { deletePages } from "./delete-prefix.js";
-import { HistoryChangedError, NotFoundError } from "./errors.js";
+import { HistoryChangedError, InvalidArgumentError, NotFoundError } from "./errors.js";
 import { FetchTransport } from "./fetch-transport.js";
 import { connectFramed } from "./framed-transport.js";
 import {
@@ -17,7 +17,9 @@ import {
   requestSchema,
   validateClientOptions,
   validateOptions,
+  watchPrefixSchema,
   watchSchema,
+  writerSchema,
   writeSchema,
 } from "./options.js";
 import { iteratePages, watchPages } from "./page-reader.js";
@@ -25,8 +27,11 @@ import type { Transport } from "./transport.js";
 import type * as types from "./types.js";
 import { convertMessages, parseListCursor, validateKey, validateSessionId } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
+import { type BatchContent, Writer } from "./writer.js";
 
 const maxHistoryReadCount = 5;
+/** Bounds the pushes that a watch of a prefix can have queued. */
+const prefixPushCredit = 4 << 20;
 
 /** A client of a qcommit cluster. Share one in a process: it batches concurrent requests. */
 export class QcommitClient {
@@ -56,25 +61,53 @@ export class QcommitClient {
     options: types.CommitOptions = {},
   ): Promise<types.CommitResult> {
     validateOptions(options, commitSchema);
+    const { sequence } = options;
+    if (sequence !== undefined && options.commitId !== undefined) {
+      throw new InvalidArgumentError("sequence and commitId are mutually exclusive");
+    }
     const converted = convertMessages(messages);
     const commit = {
       sessionId,
       messages: converted.messages,
       messageSizes: converted.messageSizes,
-      commitId: options.commitId ?? createCommitId(),
+      commitId: options.commitId ?? (sequence === undefined ? createCommitId() : ""),
       expectedVersion: options.expectedVersion,
       truncateFrom: options.truncateFrom,
       trimBefore: options.trimBefore,
       metadata: options.metadata === undefined ? undefined : Buffer.from(options.metadata),
+      acquireWriter: options.acquireWriter,
+      writerEpoch: options.writerEpoch,
+      sequence,
+      close: options.close,
+      ttlMs: options.ttlMs,
     };
     return getResult(await this.#execute(sessionId, { commit }, options), "commit");
+  }
+
+  /**
+   * Starts a new writer of a session, which it creates if that is missing. Every later commit of the previous writer
+   * fails with `WriterFencedError`.
+   */
+  async acquireWriter(sessionId: string, options: types.WriterOptions = {}): Promise<Writer> {
+    options = copyOptions(options, writerSchema);
+    validateOptions(options, writerSchema);
+    const { messages = [], maxInFlightCount = 4, maxBufferedBytes = 4 << 20, ...commitOptions } = options;
+    const acquisition = await this.commit(sessionId, messages, { ...commitOptions, acquireWriter: true });
+    const { writerEpoch } = acquisition;
+    const batchOptions = { timeoutMs: options.timeoutMs };
+    const sendBatch = async (content: BatchContent, sequence: number) => {
+      const commit = { ...content, sessionId, commitId: "", writerEpoch, sequence };
+      return getResult(await this.#transport.execute({ commit }, sessionId, batchOptions), "commit");
+    };
+    const pipelinedCount = Math.min(maxInFlightCount, this.#transport.maxPipelinedCount);
+    return new Writer(acquisition, sendBatch, { maxInFlightCount: pipelinedCount, maxBufferedBytes });
   }
 
   /** Deletes a session, and returns whether it existed. */
   async delete(sessionId: string, options: types.WriteOptions = {}): Promise<boolean> {
     validateOptions(options, writeSchema);
-    const { commitId = createCommitId(), expectedVersion } = options;
-    const operation = { delete: { sessionId, commitId, expectedVersion } };
+    const { commitId = createCommitId(), expectedVersion, writerEpoch } = options;
+    const operation = { delete: { sessionId, commitId, expectedVersion, writerEpoch } };
     return getResult(await this.#execute(sessionId, operation, options), "delete").deleted;
   }
 
@@ -138,8 +171,8 @@ export class QcommitClient {
   }
 
   /**
-   * Iterates like `readPages`, and then over each new commit's messages. It waits for a missing session.
-   * To resume, pass the last page's `cursor`.
+   * Iterates like `readPages`, and then over each new commit's messages. It waits for a missing session, and
+   * ends after the last page of a closed one. To resume, pass the last page's `cursor`.
    */
   watch(sessionId: string, options: types.WatchOptions = {}): AsyncGenerator<types.WatchPage, void> {
     return this.#watchSession(sessionId, copyOptions(options, watchSchema));
@@ -149,17 +182,43 @@ export class QcommitClient {
     validateOptions(options, watchSchema);
     validateSessionId(sessionId);
     const hash = this.#transport.hashId(sessionId);
-    const { cursor, ...range } = options;
+    const { cursor, timeoutMs, signal, ...range } = options;
     const start = cursor ? { ...range, ...parseCursor(hash, cursor), lastCount: undefined } : range;
-    for await (const page of watchPages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), start)) {
-      yield { ...page, cursor: formatCursor(hash, page) };
+    const subscribe = (read: pb.ReadRequest) => this.#transport.subscribe({ read }, sessionId, { timeoutMs, signal });
+    yield* watchPages(sessionId, subscribe, createCursorFormatter(hash), start);
+  }
+
+  /**
+   * Iterates over the changes of all sessions whose IDs start with `prefix`, deletes included. It may skip to a
+   * session's newest version. The first page shows that the watch has started. To resume, pass the last page's `cursor`.
+   */
+  watchPrefix(prefix: string, options: types.WatchPrefixOptions = {}): AsyncGenerator<types.ChangePage, void> {
+    return this.#watchPrefix(prefix, copyOptions(options, watchPrefixSchema));
+  }
+
+  async *#watchPrefix(prefix: string, options: types.WatchPrefixOptions): AsyncGenerator<types.ChangePage, void> {
+    validateKey("prefix", prefix);
+    validateOptions(options, watchPrefixSchema);
+    for (let { cursor = "" } = options; ;) {
+      const skipExisting = cursor === "" && options.skipExisting === true;
+      const watchPrefix = { prefix, cursor, skipExisting, pushCredit: prefixPushCredit };
+      const subscription = this.#transport.subscribe({ watchPrefix }, prefix, options);
+      try {
+        for (let response = await subscription.takePage(); response; response = await subscription.takePage()) {
+          const page = getResult(response, "watchPrefix");
+          ({ cursor } = page);
+          yield page;
+        }
+      } finally {
+        subscription.cancel();
+      }
     }
   }
 
   /** Returns the position after `page`, from which any watch can resume. */
   formatCursor(sessionId: string, page: types.Page): string {
     validateSessionId(sessionId);
-    return formatCursor(this.#transport.hashId(sessionId), page);
+    return createCursorFormatter(this.#transport.hashId(sessionId))(page);
   }
 
   /** Returns the version, index range and metadata of a session. */

@@ -1,6 +1,8 @@
 import type { StreamHandler } from "./batch-stream.js";
 import type { Call } from "./call.js";
+import { decodeResult } from "./decoding.js";
 import type { Dial, Dialer } from "./dialer.js";
+import type { FramedSubscription } from "./subscription-set.js";
 import { TransientMap } from "./transient-map.js";
 import { createFailure, type pb } from "./wire.js";
 
@@ -45,6 +47,9 @@ export class Connection implements StreamHandler {
   redialTime: number | undefined;
   /** The end of the handshake. */
   startTime = 0;
+  /** By the ID of their requests. They count as attempts for the liveness of the connection. */
+  readonly subscriptions = new Map<number, FramedSubscription>();
+  #canceledIds: number[] = [];
   readonly #dial: Dial;
   readonly #attempts = new TransientMap<number, Attempt>();
   #unsent: Attempt[] = [];
@@ -119,6 +124,11 @@ export class Connection implements StreamHandler {
     this.#attempts.delete(attempt.id);
   }
 
+  cancelSubscription(id: number): void {
+    this.#canceledIds.push(id);
+    this.#scheduleWrite();
+  }
+
   /** Makes sure that the node has a watch for `route`. */
   watchRoute(route: pb.WatchedRoute): void {
     if (this.#watchedHashes.has(route.firstHash)) return;
@@ -137,7 +147,10 @@ export class Connection implements StreamHandler {
       this.#silenceStart = undefined;
       this.#isPingOutstanding = false;
     }
-    if (this.#attempts.size === 0 && !this.hasPendingIo) return;
+    if (this.#attempts.size === 0 && !this.hasPendingIo) {
+      if (this.subscriptions.size === 0) return;
+      this.#pingIntervalMs = maxPingIntervalMs;
+    }
     this.#silenceStart ??= now;
     if (now - this.#silenceStart < this.#pingIntervalMs) return;
     if (this.#isPingOutstanding) {
@@ -176,6 +189,7 @@ export class Connection implements StreamHandler {
       this.cancelAttempt(attempt);
       attempt.onFailure(failure);
     }
+    for (const subscription of this.subscriptions.values()) subscription.handleEnd();
     for (const onFailure of this.#handshakeWatchers.values()) onFailure(failure);
     this.#handshakeWatchers.clear();
   }
@@ -189,10 +203,21 @@ export class Connection implements StreamHandler {
     }
     for (const response of batch.responses) {
       const attempt = this.#attempts.get(response.id);
+      if (response.isSubscribed) {
+        if (attempt?.call.subscription) attempt.call.subscription.start(this, response.id);
+        else this.cancelSubscription(response.id);
+      }
       if (!attempt) continue;
       this.cancelAttempt(attempt);
       attempt.onResponse(response);
     }
+    for (const { ids, name, body } of batch.pushes ?? []) {
+      // A consumer may modify its messages, so each further one gets a copy.
+      ids.forEach((id, index) =>
+        this.subscriptions.get(id)?.addPage(decodeResult(name, index ? Buffer.from(body) : body)),
+      );
+    }
+    for (const id of batch.endedIds ?? []) this.subscriptions.get(id)?.handleEnd();
     for (const route of batch.announcedRoutes ?? []) {
       this.#watchedHashes.delete(route.firstHash);
       this.onAnnouncement(this.address, route);
@@ -202,7 +227,8 @@ export class Connection implements StreamHandler {
 
   /** There is no timer: a batch is whatever accumulated during the current tick or the previous write. */
   #scheduleWrite(): void {
-    if (this.#isWriteScheduled || this.#unsent.length + this.#unsentWatches.length === 0) return;
+    if (this.#isWriteScheduled || this.#unsent.length + this.#unsentWatches.length + this.#canceledIds.length === 0)
+      return;
     this.#isWriteScheduled = true;
     process.nextTick(() => {
       this.#isWriteScheduled = false;
@@ -211,10 +237,11 @@ export class Connection implements StreamHandler {
   }
 
   #writeBatches(): void {
-    if (this.#unsentWatches.length > 0 && this.#isWritable) {
+    if (this.#unsentWatches.length + this.#canceledIds.length > 0 && this.#isWritable) {
       const watches = { routes: this.#unsentWatches, hasGateways: this.dialer.hasGateways };
-      this.#dial.stream?.writeWatches(watches, () => this.#scheduleWrite());
+      this.#dial.stream?.writeWatches(watches, this.#canceledIds, () => this.#scheduleWrite());
       this.#unsentWatches = [];
+      this.#canceledIds = [];
     }
     while (this.#unsent.length > 0 && this.#isWritable) this.#writeBatch();
   }

@@ -4,6 +4,8 @@ import * as pb from "./protocol.js";
 import type * as types from "./types.js";
 import { createFailure } from "./wire.js";
 
+const emptyBuffer = Buffer.alloc(0);
+
 /** The messages of a page share the memory of `message`. */
 export function decodeBatch(message: Buffer): pb.ResponseBatch {
   const reader = new FieldReader(message);
@@ -15,12 +17,23 @@ export function decodeBatch(message: Buffer): pb.ResponseBatch {
     else if (reader.fieldNumber === 5) {
       batch.announcedRoutes ??= [];
       batch.announcedRoutes.push(decodeRoute(reader.getMessage()));
-    }
+    } else if (reader.fieldNumber === 10) (batch.pushes ??= []).push(decodePush(reader.getMessage()));
+    else if (reader.fieldNumber === 11) batch.endedIds = (batch.endedIds ?? []).concat(reader.getIntegers());
   }
   return batch;
 }
 
-const httpDecoders = {
+function decodePush(reader: FieldReader): pb.Push {
+  const push: pb.Push = { ids: [], name: "read", body: emptyBuffer };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) push.ids = push.ids.concat(reader.getIntegers());
+    else if (reader.fieldNumber === 2 || reader.fieldNumber === 3) push.body = reader.getBytes();
+    if (reader.fieldNumber === 3) push.name = "watchPrefix";
+  }
+  return push;
+}
+
+const resultDecoders = {
   commit: decodeCommit,
   delete: decodeDelete,
   deletePrefix: decodeDeletePrefix,
@@ -28,11 +41,14 @@ const httpDecoders = {
   stat: decodeStat,
   list: decodeList,
   flush: () => ({}),
+  watchPrefix: decodeChanges,
 };
 
-/** Decodes the body of a successful HTTP response. */
-export function decodeResult(name: pb.HttpOperationName, body: Buffer): pb.Response {
-  return { id: 0, [name]: httpDecoders[name](new FieldReader(body)) };
+/** Decodes a push, an event, or the body of a successful HTTP response. */
+export function decodeResult(name: keyof typeof resultDecoders, body: Buffer): pb.Response {
+  const reader = new FieldReader(body);
+  // A computed property name is slow, and pushed pages are frequent.
+  return name === "read" ? { id: 0, read: decodeRead(reader) } : { id: 0, [name]: resultDecoders[name](reader) };
 }
 
 export function decodeFailure(body: Buffer): pb.Error {
@@ -56,14 +72,23 @@ function decodeResponse(reader: FieldReader): pb.Response {
     else if (reader.fieldNumber === 8) response.error = decodeError(reader.getMessage());
     else if (reader.fieldNumber === 9) response.deletePrefix = decodeDeletePrefix(reader.getMessage());
     else if (reader.fieldNumber === 15) response.withholdsCredit = reader.integer !== 0;
+    else if (reader.fieldNumber === 12) response.watchPrefix = decodeChanges(reader.getMessage());
+    else if (reader.fieldNumber === 13) response.isSubscribed = reader.integer !== 0;
   }
   return response;
 }
 
 function decodeCommit(reader: FieldReader): types.CommitResult {
-  // CommitResponse has the first four fields of StatResponse.
-  const { version, firstIndex, nextIndex, updateTime } = decodeStat(reader);
-  return { version, firstIndex, nextIndex, commitTime: updateTime };
+  const result: types.CommitResult = { version: 0, firstIndex: 0, nextIndex: 0, commitTime: new Date(0) };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) result.version = reader.integer;
+    else if (reader.fieldNumber === 2) result.firstIndex = reader.integer;
+    else if (reader.fieldNumber === 3) result.nextIndex = reader.integer;
+    else if (reader.fieldNumber === 4) result.commitTime.setTime(reader.integer / 1000);
+    else if (reader.fieldNumber === 5) result.writerEpoch = reader.integer;
+    else if (reader.fieldNumber === 6) result.duplicate = reader.integer !== 0;
+  }
+  return result;
 }
 
 function decodeDelete(reader: FieldReader): { deleted: boolean } {
@@ -95,28 +120,72 @@ function decodeRead(reader: FieldReader): types.Page {
     else if (reader.fieldNumber === 4) page.version = reader.integer;
     else if (reader.fieldNumber === 5) page.hasMore = reader.integer !== 0;
     else if (reader.fieldNumber === 6) page.rewriteVersion = reader.integer;
-    else if (reader.fieldNumber === 8) page.commitTimes = reader.getPackedIntegers().map(convertTime);
+    else if (reader.fieldNumber === 8) page.commitTimes = reader.getIntegers().map(convertTime);
     else if (reader.fieldNumber === 9) page.clusterId = reader.getFixed64().toString(16).padStart(16, "0");
+    else if (reader.fieldNumber === 10) page.closed = reader.integer !== 0;
+    else if (reader.fieldNumber === 11) page.metadata = reader.getBytes();
+    else if (reader.fieldNumber === 12) page.truncated = reader.integer !== 0;
+    else if (reader.fieldNumber === 13) page.knownVersion = reader.integer;
   }
   return page;
 }
 
-function decodeStat(reader: FieldReader): types.SessionStatus {
-  let version = 0;
-  let firstIndex = 0;
-  let nextIndex = 0;
-  let updateTime = 0;
-  let flushed = false;
-  let metadata: Buffer | undefined;
+function decodeChanges(reader: FieldReader): types.ChangePage {
+  const page: types.ChangePage = { changes: [], cursor: "", deletesMissing: false };
   while (reader.readField()) {
-    if (reader.fieldNumber === 1) version = reader.integer;
-    else if (reader.fieldNumber === 2) firstIndex = reader.integer;
-    else if (reader.fieldNumber === 3) nextIndex = reader.integer;
-    else if (reader.fieldNumber === 4) updateTime = reader.integer;
-    else if (reader.fieldNumber === 5) flushed = reader.integer !== 0;
-    else if (reader.fieldNumber === 6) metadata = Buffer.from(reader.getBytes());
+    if (reader.fieldNumber === 1) page.changes.push(decodeChange(reader.getMessage()));
+    else if (reader.fieldNumber === 2) page.cursor = reader.getString();
+    else if (reader.fieldNumber === 3) page.deletesMissing = reader.integer !== 0;
   }
-  return { version, firstIndex, nextIndex, updateTime: convertTime(updateTime), flushed, metadata };
+  return page;
+}
+
+function decodeChange(reader: FieldReader): types.SessionChange {
+  const change: types.SessionChange = {
+    sessionId: "",
+    version: 0,
+    updateTime: new Date(0),
+    deleted: false,
+    firstIndex: 0,
+    nextIndex: 0,
+    rewriteVersion: 0,
+    closed: false,
+  };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) change.sessionId = reader.getString();
+    else if (reader.fieldNumber === 2) change.version = reader.integer;
+    else if (reader.fieldNumber === 3) change.updateTime = convertTime(reader.integer);
+    else if (reader.fieldNumber === 4) change.deleted = reader.integer !== 0;
+    else if (reader.fieldNumber === 5) change.firstIndex = reader.integer;
+    else if (reader.fieldNumber === 6) change.nextIndex = reader.integer;
+    else if (reader.fieldNumber === 7) change.rewriteVersion = reader.integer;
+    else if (reader.fieldNumber === 8) change.closed = reader.integer !== 0;
+  }
+  return change;
+}
+
+function decodeStat(reader: FieldReader): types.SessionStatus {
+  const status: types.SessionStatus = {
+    version: 0,
+    firstIndex: 0,
+    nextIndex: 0,
+    updateTime: new Date(0),
+    flushed: false,
+  };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) status.version = reader.integer;
+    else if (reader.fieldNumber === 2) status.firstIndex = reader.integer;
+    else if (reader.fieldNumber === 3) status.nextIndex = reader.integer;
+    else if (reader.fieldNumber === 4) status.updateTime = convertTime(reader.integer);
+    else if (reader.fieldNumber === 5) status.flushed = reader.integer !== 0;
+    else if (reader.fieldNumber === 6) status.metadata = Buffer.from(reader.getBytes());
+    else if (reader.fieldNumber === 7) status.closed = reader.integer !== 0;
+    else if (reader.fieldNumber === 8) status.ttlMs = reader.integer;
+    else if (reader.fieldNumber === 9) status.writerEpoch = reader.integer;
+    else if (reader.fieldNumber === 10) status.sequence = reader.integer;
+    else if (reader.fieldNumber === 11) status.sizeBytes = reader.integer;
+  }
+  return status;
 }
 
 function decodeList(reader: FieldReader): types.SessionList {
@@ -176,6 +245,8 @@ function decodeError(reader: FieldReader): pb.Error {
     else if (reader.fieldNumber === 4) error.currentVersion = reader.integer;
     else if (reader.fieldNumber === 5) error.route = decodeRoute(reader.getMessage());
     else if (reader.fieldNumber === 6) error.isExpired = reader.integer !== 0;
+    else if (reader.fieldNumber === 8) error.expectedSequence = reader.integer;
+    else if (reader.fieldNumber === 9) error.isFenced = reader.integer !== 0;
   }
   return error;
 }

@@ -9,6 +9,7 @@ import { Failover } from "./failover.js";
 import { InFlightLimit } from "./in-flight-limit.js";
 import { RouteLoader } from "./route-loader.js";
 import { type Partition, RoutingTable } from "./routing.js";
+import { FramedSubscription, SubscriptionSet, subscriptionSweepIntervalMs } from "./subscription-set.js";
 import { SweepTimer } from "./sweep-timer.js";
 import { TransientMap } from "./transient-map.js";
 import type { ClientOptions, RequestOptions, WriteOptions } from "./types.js";
@@ -34,6 +35,11 @@ export class Dispatcher {
   readonly #limit: InFlightLimit;
   readonly #sweepTimer = new SweepTimer(() => this.#sweep());
   readonly #advanceWaitingQueue = (queue: CallQueue) => this.#advanceQueue(queue);
+  readonly #subscriptions = new SubscriptionSet(
+    this.routes,
+    (partition, address, now) => this.#failover.watchFollowers(partition, address, now),
+    () => this.#updateSweepTimer(),
+  );
 
   constructor(private readonly options: ClientOptions) {
     this.#timeoutMs = options.timeoutMs ?? defaultTimeoutMs;
@@ -69,11 +75,14 @@ export class Dispatcher {
     operation: pb.Operation,
     target: Target,
     { timeoutMs = this.#timeoutMs, signal, commitId }: WriteOptions,
+    subscription?: FramedSubscription,
   ): Promise<pb.Response> {
     return new Promise((resolve, reject) => {
       const call = new Call(operation, target, timeoutMs, signal, resolve, reject);
       call.hasCallerCommitId = commitId !== undefined;
-      if (this.#calls.size < maxSharedReadCount) call.shareConnection();
+      call.subscription = subscription;
+      call.isWatch = subscription !== undefined;
+      if (this.#calls.size < maxSharedReadCount || operation.read?.pushCredit) call.shareConnection();
       const queue = this.#admit(call);
       this.#sweepTimer.schedule(
         call.startTime + (signal || timeoutMs < maxFirstSweepDelayMs ? sweepIntervalMs : maxFirstSweepDelayMs),
@@ -82,9 +91,16 @@ export class Dispatcher {
     });
   }
 
+  subscribe(operation: pb.Operation, target: Target, options: RequestOptions): FramedSubscription {
+    const subscription = new FramedSubscription(this.#subscriptions, target.hash, options.signal);
+    subscription.response = this.execute(operation, target, options, subscription);
+    return subscription;
+  }
+
   close(): void {
     this.#limit.isClosed = true;
     for (const [call, queue] of this.#calls) this.#interrupt(call, queue, closedReason);
+    for (const subscription of this.#subscriptions.members) subscription.cancel();
     this.#sweepTimer.cancel();
     this.#pool.close(createFailure(closedReason));
   }
@@ -190,7 +206,9 @@ export class Dispatcher {
 
   #handleFailure(call: Call, queue: CallQueue, failure: pb.Error, isSent: boolean): void {
     const { code } = failure;
-    const isOutOfOrder = code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER;
+    const isOutOfOrder =
+      code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER ||
+      (code === pb.ErrorCode.ERROR_CODE_SEQUENCE_GAP && call.isPipelined);
     // A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
     if (isOutOfOrder && call.operation.commit && queue.lastFailure && isBackpressure(queue.lastFailure)) {
       failure = queue.lastFailure;
@@ -234,7 +252,7 @@ export class Dispatcher {
   #finish(call: Call, queue: CallQueue, response: pb.Response | undefined, error?: QcommitError): void {
     call.response = response;
     this.#calls.delete(call);
-    if (this.#calls.size === 0) this.#sweepTimer.unref();
+    this.#updateSweepTimer();
     this.#limit.releaseCall(call);
     if (error) call.reject(error);
     queue.finishCall(call);
@@ -261,8 +279,16 @@ export class Dispatcher {
     }
     // An attempt that has ended without a response has returned its credit.
     for (const { credits } of this.routes.partitions) credits.spendCredits(this.#advanceWaitingQueue);
+    this.#subscriptions.checkRoutesIfDue(now);
     if (this.#calls.size > 0 || this.#pool.hasPendingIo) this.#sweepTimer.schedule(performance.now() + sweepIntervalMs);
-    if (this.#calls.size === 0) this.#sweepTimer.unref();
+    this.#updateSweepTimer();
+  }
+
+  /** Without calls, only a watch that waits for a push needs sweeps, and keeps the process alive. */
+  #updateSweepTimer(): void {
+    if (this.#calls.size > 0) return;
+    if (this.#subscriptions.waiterCount === 0) this.#sweepTimer.unref();
+    else this.#sweepTimer.schedule(performance.now() + subscriptionSweepIntervalMs);
   }
 
   #refuseWaitingCall(call: Call, queue: CallQueue): void {
@@ -288,6 +314,7 @@ export class Dispatcher {
       this.#failover.confirmLeader(partition, address);
       this.#moveOverdueCalls(partition, performance.now());
     }
+    this.#subscriptions.checkRoutes(performance.now());
   }
 
   /**

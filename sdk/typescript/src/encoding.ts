@@ -10,8 +10,9 @@ const requestOverhead = 256;
 const listOrderRecent = 1;
 
 /** Returns about the size of the encoded request. */
-export function estimateSize({ commit, deletePrefix }: pb.Operation): number {
-  if (deletePrefix) return requestOverhead + Buffer.byteLength(deletePrefix.cursor);
+export function estimateSize({ commit, deletePrefix, watchPrefix }: pb.Operation): number {
+  const cursor = (deletePrefix ?? watchPrefix)?.cursor;
+  if (cursor) return requestOverhead + Buffer.byteLength(cursor);
   let size = requestOverhead + (commit?.metadata?.length ?? 0);
   if (commit) for (const messageSize of commit.messageSizes) size += messageOverhead + messageSize;
   return size;
@@ -34,9 +35,10 @@ export function encodeHello(
 }
 
 /** Encodes a RequestBatch without requests. */
-export function encodeWatches(watches: pb.WatchedRoutes): Buffer {
+export function encodeWatches(watches: pb.WatchedRoutes, canceledIds: readonly number[] = []): Buffer {
   const writer = new FieldWriter(Buffer.alloc(frameHeaderSize), frameHeaderSize);
-  writer.writeMessage(3, watches, writeRoutes);
+  if (watches.routes.length > 0) writer.writeMessage(3, watches, writeRoutes);
+  for (const id of canceledIds) writer.writeInteger(4, id);
   return finishFrame(writer);
 }
 
@@ -72,8 +74,9 @@ function finishFrame({ buffer, offset }: FieldWriter): Buffer {
 
 function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, timeoutMs, age }: pb.Request): void {
   writer.writeInteger(1, id);
-  writer.writeMessage(2, operation.commit, writeCommit);
-  writer.writeMessage(3, operation.delete, writeDelete);
+  // A node of 0.4.0 would ignore the fields of docs/writers.md, but refuses commit_v3 and delete_v2.
+  writer.writeMessage(operation.commit && hasWriterFields(operation.commit) ? 16 : 2, operation.commit, writeCommit);
+  writer.writeMessage(operation.delete?.writerEpoch ? 17 : 3, operation.delete, writeDelete);
   writer.writeMessage(4, operation.read, writeRead);
   writer.writeMessage(5, operation.stat, writeSessionId);
   writer.writeMessage(6, operation.listPartition, writeListPartition);
@@ -82,6 +85,11 @@ function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, 
   writer.writeInteger(9, timeoutMs);
   writer.writeMessage(10, age, writeAge);
   writer.writeMessage(14, operation.deletePrefix, writeDeletePrefix);
+  writer.writeMessage(20, operation.watchPrefix, writeWatchPrefix);
+}
+
+function hasWriterFields({ acquireWriter, writerEpoch, sequence, close, ttlMs }: pb.CommitRequest): boolean {
+  return Boolean(acquireWriter || writerEpoch || sequence || close) || ttlMs !== undefined;
 }
 
 function writeAge(writer: FieldWriter, age: pb.WriteAge): void {
@@ -108,12 +116,18 @@ function writeCommit(writer: FieldWriter, request: pb.CommitRequest): void {
   writer.writeInteger(5, request.truncateFrom);
   writer.writeInteger(6, request.trimBefore);
   if (request.metadata !== undefined) writer.writeBytes(8, request.metadata);
+  if (request.acquireWriter) writer.writeInteger(9, 1);
+  writer.writeInteger(10, request.writerEpoch);
+  writer.writeInteger(11, request.sequence);
+  if (request.close) writer.writeInteger(12, 1);
+  writer.writeInteger(13, request.ttlMs);
 }
 
 function writeDelete(writer: FieldWriter, request: pb.DeleteRequest): void {
   writer.writeBytes(1, request.sessionId);
   writer.writeBytes(2, request.commitId);
   writer.writeInteger(3, request.expectedVersion);
+  writer.writeInteger(5, request.writerEpoch);
 }
 
 function writeDeletePrefix(writer: FieldWriter, request: pb.DeletePrefixRequest): void {
@@ -131,6 +145,17 @@ function writeRead(writer: FieldWriter, request: pb.ReadRequest): void {
   writer.writeInteger(6, request.waitMs);
   writer.writeInteger(7, request.sizeLimit);
   if (request.withCommitTimes) writer.writeInteger(9, 1);
+  writer.writeInteger(10, request.pushCredit);
+  if (request.withMetadata) writer.writeInteger(11, 1);
+  if (request.withTruncations) writer.writeInteger(12, 1);
+  writer.writeInteger(13, request.knownVersion);
+}
+
+function writeWatchPrefix(writer: FieldWriter, request: pb.WatchPrefixRequest): void {
+  writer.writeBytes(1, request.prefix);
+  writer.writeBytes(2, request.cursor);
+  writer.writeInteger(3, Number(request.skipExisting));
+  writer.writeInteger(4, request.pushCredit);
 }
 
 function writeSessionId(writer: FieldWriter, request: { sessionId: string }): void {

@@ -7,6 +7,9 @@ export type ErrorCode =
   | "not_found"
   | "version_conflict"
   | "commit_id_reused"
+  | "writer_fenced"
+  | "session_closed"
+  | "sequence_gap"
   | "buffer_full"
   | "unavailable"
   | "store_unavailable"
@@ -65,6 +68,28 @@ export class CommitIdReusedError extends QcommitError {
   readonly code = "commit_id_reused";
 }
 
+/** `writerEpoch` is not the session's current epoch: another writer was acquired, or the session was deleted. */
+export class WriterFencedError extends QcommitError {
+  readonly code = "writer_fenced";
+}
+
+/** The session is closed, and accepts no message and no new writer. */
+export class SessionClosedError extends QcommitError {
+  readonly code = "session_closed";
+}
+
+/** `sequence` is above `expectedSequence`, which the session accepts next. */
+export class SequenceGapError extends QcommitError {
+  readonly code = "sequence_gap";
+
+  constructor(
+    message: string,
+    readonly expectedSequence: number,
+  ) {
+    super(message);
+  }
+}
+
 /** The cluster's buffer is full, or the client is at `maxInFlightCount` or `maxInFlightBytes`. */
 export class BufferFullError extends QcommitError {
   readonly code = "buffer_full";
@@ -92,9 +117,14 @@ export class DataLossError extends QcommitError {
   readonly code = "data_loss";
 }
 
-/** The write may have taken effect. Repeat it with `commitId` within the deduplication window to get its result. */
+/**
+ * The write may have taken effect. Repeat it with `commitId` within the deduplication window to get its result. A
+ * commit with a `sequence` has an empty `commitId`, and is repeated with that sequence.
+ */
 export class OutcomeUnknownError extends QcommitError {
   readonly code = "outcome_unknown";
+  /** The writer was fenced during the retries of a `sequence`, so only a read can tell the outcome. */
+  isFenced = false;
 
   constructor(
     message: string,

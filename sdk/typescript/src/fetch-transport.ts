@@ -2,14 +2,16 @@
 // of an edge runtime can share a client although each can use only its own timers and sockets.
 import { AttemptSlots } from "./attempt-slots.js";
 import { Call, closedReason, defaultTimeoutMs, minAttemptDurationMs, roundDuration } from "./call.js";
+import { createCursorFormatter } from "./cursor.js";
 import { decodeResult } from "./decoding.js";
 import { encodeOperation } from "./encoding.js";
 import { UnavailableError } from "./errors.js";
+import { EventStream } from "./event-stream.js";
 import { HttpEndpoint } from "./http-endpoint.js";
 import { InFlightLimit } from "./in-flight-limit.js";
 import { Interruption } from "./interruption.js";
-import type { Transport } from "./transport.js";
-import type { ClientOptions, ListOptions, RequestOptions, SessionList, WriteOptions } from "./types.js";
+import type { Subscription, Transport } from "./transport.js";
+import type { ClientOptions, ListOptions, Page, RequestOptions, SessionList, WriteOptions } from "./types.js";
 import { convertFailure, createFailure, getResult, isAccessFailure, isLeaderFailure, pb } from "./wire.js";
 import { computeXxh64 } from "./xxh64.js";
 
@@ -27,14 +29,19 @@ interface LastWrite {
   deadline: number;
 }
 
+/** The first page of a watch of a prefix comes with the stream of the others. */
+type StreamResponse = pb.Response & { stream?: EventStream };
+
 /** Sends each request to any node over HTTP, and that node forwards it to the leader. */
 export class FetchTransport implements Transport {
+  readonly maxPipelinedCount = 1;
   readonly hashId = computeXxh64;
   readonly #endpoints: HttpEndpoint[];
   #endpointIndex: number;
   readonly #limit: InFlightLimit;
   readonly #slots = new AttemptSlots();
   readonly #calls = new Map<Call, Interruption>();
+  readonly #subscriptions = new Set<Interruption>();
   readonly #lastWrites = new Map<string, LastWrite>();
 
   constructor(private readonly options: ClientOptions) {
@@ -73,10 +80,11 @@ export class FetchTransport implements Transport {
     return this;
   }
 
-  execute(operation: pb.Operation, key: string, options: WriteOptions): Promise<pb.Response> {
+  execute(operation: pb.Operation, key: string, options: WriteOptions, isWatch = false): Promise<StreamResponse> {
     const { timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs, signal } = options;
     return new Promise((resolve, reject) => {
       const call = new Call(operation, { sessionId: key, hash: 0n }, timeoutMs, signal, resolve, reject);
+      call.isWatch = isWatch;
       if (this.#limit.isFull) this.#releaseAbandonedCalls();
       this.#limit.admitCall(call);
       const interruption = new Interruption(call.deadline, signal);
@@ -85,6 +93,37 @@ export class FetchTransport implements Transport {
       const completion = this.#runCall(call, interruption, previous).then(resolve, reject);
       if (call.commitId !== undefined) this.#recordWrite(key, { completion, deadline: call.deadline }, previous);
     });
+  }
+
+  /**
+   * A session's first page is an ordinary read, which also gets the error after whatever has ended the event stream.
+   * Where event streams do not work, as behind a proxy that buffers them, the watch is therefore a series of long polls.
+   */
+  subscribe(operation: pb.Operation, key: string, options: RequestOptions): Subscription {
+    const { read } = operation;
+    const interruption = new Interruption(Infinity, options.signal);
+    this.#subscriptions.add(interruption);
+    let stream: EventStream | undefined;
+    const takeResponse = async () => {
+      const request = read ? { read: { ...read, pushCredit: undefined } } : operation;
+      const response = await this.execute(request, key, options, true);
+      const page = response.read;
+      stream = read && page && !page.hasMore ? this.#createSessionStream(read, page) : response.stream;
+      return response;
+    };
+    const takePush = async () => {
+      const body = interruption.reason === undefined ? await stream?.readPage(interruption) : undefined;
+      return body && !("code" in body) ? decodeResult(read ? "read" : "watchPrefix", body) : undefined;
+    };
+    let pageCount = 0;
+    return {
+      takePage: () => (pageCount++ === 0 ? takeResponse() : takePush()),
+      cancel: () => {
+        stream?.close();
+        interruption.dispose();
+        this.#subscriptions.delete(interruption);
+      },
+    };
   }
 
   async list({ prefix = "", cursor = "", limit = 0, order, ...options }: ListOptions): Promise<SessionList> {
@@ -98,7 +137,22 @@ export class FetchTransport implements Transport {
 
   close(): void {
     this.#limit.isClosed = true;
-    for (const interruption of this.#calls.values()) interruption.interrupt(closedReason);
+    for (const task of [...this.#calls.values(), ...this.#subscriptions]) task.interrupt(closedReason);
+  }
+
+  get #endpoint(): HttpEndpoint {
+    return this.#endpoints[this.#endpointIndex] as HttpEndpoint;
+  }
+
+  #createSessionStream(read: pb.ReadRequest, page: Page): EventStream {
+    const parameters = {
+      session_id: read.sessionId,
+      cursor: createCursorFormatter(computeXxh64(read.sessionId))(page),
+      with_commit_times: read.withCommitTimes,
+      with_metadata: read.withMetadata,
+      with_truncations: read.withTruncations,
+    };
+    return new EventStream(this.#endpoint, parameters, maxAttemptTimeoutMs);
   }
 
   /** HTTP requests can overtake each other, so a write is sent only after the earlier ones to its session have ended. */
@@ -149,18 +203,11 @@ export class FetchTransport implements Transport {
 
   async #runAttempt(call: Call, interruption: Interruption, timeoutMs: number): Promise<pb.Response | pb.Error> {
     const index = this.#endpointIndex;
-    const now = performance.now();
-    const waitMs = call.updateWait(now);
-    const { name, body } = encodeOperation(call.operation, call.size);
-    const request = {
-      path: name === "deletePrefix" ? "delete_prefix" : name,
-      body,
-      // The node gives up before the client does, because only its refusal proves that a write had no effect.
-      nodeTimeoutMs: roundDuration(waitMs + Math.min(timeoutMs, 0.8 * (call.deadline - now - waitMs))),
-      silenceTimeoutMs: waitMs + 1.25 * timeoutMs + body.length / minUploadBytesPerMs,
-    };
-    const result = await (this.#endpoints[index] as HttpEndpoint).exchange(request, interruption);
-    if (!("code" in result)) return decodeResult(name, result);
+    const { watchPrefix } = call.operation;
+    const result = await (watchPrefix
+      ? startPrefixStream(this.#endpoint, watchPrefix, interruption, timeoutMs)
+      : postOperation(this.#endpoint, call, interruption, timeoutMs));
+    if (!("code" in result)) return result;
     if (isLeaderFailure(result) && this.#endpointIndex === index && interruption.reason === undefined) {
       this.#endpointIndex = (index + 1) % this.#endpoints.length;
     }
@@ -169,4 +216,35 @@ export class FetchTransport implements Transport {
     if (result.code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED) result.isExpired = false;
     return result;
   }
+}
+
+async function postOperation(
+  endpoint: HttpEndpoint,
+  call: Call,
+  interruption: Interruption,
+  timeoutMs: number,
+): Promise<pb.Response | pb.Error> {
+  const now = performance.now();
+  const waitMs = call.updateWait(now);
+  const { name, body } = encodeOperation(call.operation, call.size);
+  const request = {
+    path: name === "deletePrefix" ? "delete_prefix" : name,
+    body,
+    // The node gives up before the client does, because only its refusal proves that a write had no effect.
+    nodeTimeoutMs: roundDuration(waitMs + Math.min(timeoutMs, 0.8 * (call.deadline - now - waitMs))),
+    silenceTimeoutMs: waitMs + 1.25 * timeoutMs + body.length / minUploadBytesPerMs,
+  };
+  const result = await endpoint.exchange(request, interruption);
+  return "code" in result ? result : decodeResult(name, result);
+}
+
+async function startPrefixStream(
+  endpoint: HttpEndpoint,
+  { prefix, cursor, skipExisting }: pb.WatchPrefixRequest,
+  interruption: Interruption,
+  timeoutMs: number,
+): Promise<StreamResponse | pb.Error> {
+  const stream = new EventStream(endpoint, { prefix, cursor, skip_existing: skipExisting }, timeoutMs);
+  const result = await stream.readPage(interruption);
+  return "code" in result ? result : { ...decodeResult("watchPrefix", result), stream };
 }

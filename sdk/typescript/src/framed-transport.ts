@@ -11,9 +11,11 @@ export async function connectFramed(options: ClientOptions): Promise<Transport> 
   const dispatcher = new Dispatcher(options);
   await dispatcher.connect();
   return {
+    maxPipelinedCount: Infinity,
     hashId,
     // Any node can execute a prefix delete. The hash spreads different prefixes over the nodes.
     execute: (operation, key, options) => dispatcher.execute(operation, { sessionId: key, hash: hashId(key) }, options),
+    subscribe: (operation, key, options) => dispatcher.subscribe(operation, { hash: hashId(key) }, options),
     list: (options) => listSessions(dispatcher, hashId, options),
     async flush(sessionId, options) {
       if (sessionId === undefined) return flushPartitions(dispatcher, options);

@@ -43,7 +43,7 @@ export class HttpEndpoint {
     const restartTimeout = () => interruption.startStep(request.silenceTimeoutMs, () => controller.abort());
     try {
       restartTimeout();
-      const response = await this.#sendRequest(request, controller.signal);
+      const response = await this.sendRequest(request, controller.signal);
       const chunks: Uint8Array[] = [];
       for (const reader = response.body?.getReader(); reader;) {
         restartTimeout();
@@ -52,16 +52,19 @@ export class HttpEndpoint {
         chunks.push(value);
       }
       const body = Buffer.concat(chunks);
-      if (response.headers.get("Content-Type") !== protobufType) return this.#convertForeignResponse(response, body);
-      return response.ok ? body : decodeFailure(body);
+      const isResult = response.ok && response.headers.get("Content-Type") === protobufType;
+      return isResult ? body : this.convertFailure(response, body);
     } catch (error) {
-      return this.#convertNetworkError(error, controller.signal);
+      return this.convertNetworkError(error, controller.signal);
     } finally {
       interruption.finishStep();
     }
   }
 
-  #sendRequest({ path, body, nodeTimeoutMs }: HttpRequest, signal: AbortSignal): Promise<Response> {
+  sendRequest(
+    { path, body, nodeTimeoutMs }: Omit<HttpRequest, "silenceTimeoutMs">,
+    signal: AbortSignal,
+  ): Promise<Response> {
     const headers: Record<string, string> = { ...this.#authorization, "Content-Type": protobufType };
     if (nodeTimeoutMs !== undefined) headers["Qcommit-Timeout-Ms"] = String(nodeTimeoutMs);
     // A browser's fetch fails if it is called as a method of another object.
@@ -71,13 +74,14 @@ export class HttpEndpoint {
     return sendRequest(`${this.url}/v1/${path}`, init);
   }
 
-  #convertForeignResponse({ status }: Response, body: Buffer): pb.Error {
+  convertFailure({ status, ok, headers }: Response, body: Buffer): pb.Error {
+    if (!ok && headers.get("Content-Type") === protobufType) return decodeFailure(body);
     const text = JSON.stringify(body.toString("utf8", 0, 200));
     const message = `${this.url}: the response has status ${status}, and is not that of a node of release 0.5 or later`;
     return createFailure(`${message}: ${text}`, proxyRefusalCodes[status] ?? pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
   }
 
-  #convertNetworkError(error: unknown, signal: AbortSignal): pb.Error {
+  convertNetworkError(error: unknown, signal: AbortSignal): pb.Error {
     if (signal.aborted) return createFailure(`no response from ${this.url}`, pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
     // Only Node.js reports the step that has failed. A browser does not even distinguish a refused origin.
     const { cause } = error as { cause?: NodeJS.ErrnoException };

@@ -23,6 +23,7 @@ export class InFlightLimit {
   admitCall(call: Call): void {
     if (this.isClosed) throw call.createInterruptionError(closedReason);
     if (call.signal?.aborted) throw call.createInterruptionError(abortedReason);
+    if (call.isWatch) return;
     if (this.isFull) {
       const limits = `maxInFlightCount (${this.#maxCount}) or maxInFlightBytes (${this.#maxBytes})`;
       throw new BufferFullError(`the client is at ${limits}`, 0);
@@ -32,6 +33,7 @@ export class InFlightLimit {
   }
 
   releaseCall(call: Call): void {
+    if (call.isWatch) return;
     this.#count--;
     this.#bytes -= call.size;
   }

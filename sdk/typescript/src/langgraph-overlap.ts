@@ -21,7 +21,8 @@ export interface OverlapFields {
   creationTime?: number;
 }
 
-const clockId = randomBytes(6).toString("base64url");
+/** Set on first use, because an edge runtime gives no random values while a module loads. */
+let processClockId: string | undefined;
 const uuidEpoch = Date.UTC(1582, 9, 15);
 
 /** Returns the Unix time in milliseconds of a version 6 UUID, or undefined for another ID. */
@@ -52,6 +53,7 @@ export class RunOrder {
   }
 
   createFields(log: ThreadLog, key: CheckpointKey, parentId: string | undefined, isAborted: boolean): OverlapFields {
+    const clockId = (processClockId ??= randomBytes(6).toString("base64url"));
     const fields: OverlapFields = { generation: this.#generation ?? log.nextGeneration, clockId };
     const [localTime, bound] = [parseLocalTime(key.checkpointId), this.#clockBound];
     if (localTime !== undefined) {

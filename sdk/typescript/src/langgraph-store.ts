@@ -2,7 +2,6 @@
 import { unescape } from "node:querystring";
 import { LRUCache } from "lru-cache";
 import { SessionCache } from "./cached-session.js";
-import type { QcommitClient } from "./client.js";
 import { waitBeforeRetry } from "./concurrency.js";
 import { HistoryChangedError } from "./errors.js";
 import type { ChunkEncoder } from "./langgraph-chunks.js";
@@ -10,6 +9,7 @@ import { type Dependency, ThreadGuard } from "./langgraph-guard.js";
 import type { ThreadLog, ThreadRecord } from "./langgraph-log.js";
 import type { GraphRun } from "./langgraph-run.js";
 import { logSuffix, type ThreadChange, ThreadSession } from "./langgraph-thread.js";
+import type { WriterFence } from "./writer-fence.js";
 
 /** Far more than the threads that one process uses during one step of a run. */
 const maxGuardCount = 100_000;
@@ -42,7 +42,7 @@ export class ThreadStore {
   });
 
   constructor(
-    private readonly client: QcommitClient,
+    private readonly fence: WriterFence,
     private readonly prefix: string,
     cacheSize: number | undefined,
   ) {
@@ -83,7 +83,7 @@ export class ThreadStore {
   async *listThreads(): AsyncGenerator<string> {
     // A thread has two logs while it is being moved.
     const threadIds = new Set<string>();
-    for await (const { sessionId } of this.client.listAll(this.prefix)) {
+    for await (const { sessionId } of this.fence.client.listAll(this.prefix)) {
       const threadId = unescape(sessionId.slice(this.prefix.length, -logSuffix.length));
       if (!sessionId.endsWith(logSuffix) || threadIds.has(threadId)) continue;
       threadIds.add(threadId);
@@ -110,7 +110,7 @@ export class ThreadStore {
   /** Escapes only the control characters, which a session ID cannot contain, and the escape character. */
   #createSession(threadId: string): ThreadSession {
     const escapedId = threadId.replace(/[%\p{Cc}]/gu, encodeURIComponent);
-    return new ThreadSession(this.client, [this.prefix, escapedId], encodeURIComponent(threadId));
+    return new ThreadSession(this.fence, [this.prefix, escapedId], encodeURIComponent(threadId));
   }
 }
 

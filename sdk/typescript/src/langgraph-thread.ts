@@ -4,7 +4,6 @@
 // session with that marker and without a new one therefore belongs to a deleted thread.
 import { finishWrite } from "./applied-write.js";
 import { CachedSession } from "./cached-session.js";
-import type { QcommitClient } from "./client.js";
 import { HistoryChangedError, PermissionDeniedError, TooLargeError } from "./errors.js";
 import { ChunkEncoder } from "./langgraph-chunks.js";
 import { ThreadLog, type ThreadRecord } from "./langgraph-log.js";
@@ -16,6 +15,7 @@ import {
   type ThreadOwner,
 } from "./langgraph-owner.js";
 import { convertVersion1Records } from "./langgraph-version1.js";
+import type { WriterFence } from "./writer-fence.js";
 
 export const logSuffix = "/log";
 
@@ -32,13 +32,13 @@ export class ThreadSession extends CachedSession<ThreadLog, ThreadChange> {
   #isMigrated = false;
 
   constructor(
-    client: QcommitClient,
+    fence: WriterFence,
     private readonly owner: ThreadOwner,
     encodedThreadId = owner[1],
   ) {
-    super(client, owner.join("") + logSuffix);
+    super(fence, owner.join("") + logSuffix);
     this.#valuesId = `${owner.join("")}/values`;
-    if (encodedThreadId !== owner[1]) this.#encodedSession = new ThreadSession(client, [owner[0], encodedThreadId]);
+    if (encodedThreadId !== owner[1]) this.#encodedSession = new ThreadSession(fence, [owner[0], encodedThreadId]);
   }
 
   override get size(): number {
@@ -69,7 +69,7 @@ export class ThreadSession extends CachedSession<ThreadLog, ThreadChange> {
       await checkStoredOwner(this.client, this.sessionId, this.owner, ownsUnmarked);
       await this.#encodedSession?.deleteThread(ownsUnmarked).catch(ignoreInaccessibleId);
       await this.deleteStoredData();
-      await finishWrite(this.sessionId, () => this.client.delete(this.#valuesId).catch(ignoreInaccessibleId));
+      await finishWrite(this.sessionId, () => this.fence.delete(this.#valuesId).catch(ignoreInaccessibleId));
     });
   }
 
@@ -155,7 +155,7 @@ export class ThreadSession extends CachedSession<ThreadLog, ThreadChange> {
 
   async #deleteVersion1Sessions(): Promise<void> {
     await this.#encodedSession?.deleteThread(true).catch(ignoreInaccessibleId);
-    await this.client.delete(this.#valuesId).catch(ignoreInaccessibleId);
+    await this.fence.delete(this.#valuesId).catch(ignoreInaccessibleId);
   }
 }
 

@@ -42,6 +42,7 @@ import { attachRun, getRun, type GraphRun, hasInheritedCheckpointId, isRunConfig
 import { ThreadStore } from "./langgraph-store.js";
 import { validateOptions } from "./options.js";
 import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
+import { WriterFence } from "./writer-fence.js";
 
 /** The options of {@link QcommitSaver}. */
 export interface QcommitSaverOptions {
@@ -74,8 +75,17 @@ export class QcommitSaver extends BaseCheckpointSaver {
     validateClient(client);
     validateOptions(options, saverSchema);
     super(options.serde);
-    this.#threads = new ThreadStore(client, options.prefix ?? "langgraph/", options.cacheSize);
+    this.#threads = new ThreadStore(new WriterFence(client), options.prefix ?? "langgraph/", options.cacheSize);
     this.#ownsUnmarkedThreads = options.ownsUnmarkedThreads ?? false;
+  }
+
+  /**
+   * Makes this saver the writer of a thread, and returns the epoch. Once another writer has been acquired, its changes
+   * of the thread fail with `WriterFencedError`. A saver acquires a thread only once.
+   */
+  async acquireWriter(threadId: string): Promise<number> {
+    validateThreadId("threadId", threadId);
+    return this.#threads.useSession(threadId, (session) => session.acquireWriter());
   }
 
   /** The random fraction keeps the values of two forks of a thread distinct. */

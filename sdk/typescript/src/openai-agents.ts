@@ -11,7 +11,7 @@ import {
   type SessionHistoryTransactionArgs,
   type SessionHistoryTransactionAwareSession,
 } from "@openai/agents";
-import { type History, HistoryStore, isControl } from "./agent-history.js";
+import { type History, HistoryStore, isControl, type Position } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
 import { RunView } from "./agent-run-view.js";
 import { OpenRuns } from "./agent-runs.js";
@@ -30,6 +30,7 @@ import {
   validateSessionId,
   validateString,
 } from "./validation.js";
+import { WriterFence } from "./writer-fence.js";
 
 /** The options of `replaceItems`. */
 export type ReplaceOptions = Pick<WriteOptions, "expectedVersion">;
@@ -70,7 +71,7 @@ export class QcommitSession
 {
   /** Makes the runner pass its `RunContext`, which relates a compaction to the read of the same run. */
   readonly acceptsRunContext = true;
-  readonly #client: QcommitClient;
+  readonly #fence: WriterFence;
   readonly #sessionId: string;
   readonly #itemCache = new ItemCache();
   readonly #store: HistoryStore;
@@ -80,14 +81,22 @@ export class QcommitSession
     validateClient(client);
     validateSessionId(sessionId);
     validateOptions(options, sessionSchema);
-    this.#client = client;
+    this.#fence = new WriterFence(client);
     this.#sessionId = sessionId;
-    this.#store = new HistoryStore(client, sessionId);
+    this.#store = new HistoryStore(this.#fence, sessionId);
     this.#runs = new OpenRuns(client, sessionId, options.resumeToken);
   }
 
   getSessionId(): Promise<string> {
     return Promise.resolve(this.#sessionId);
+  }
+
+  /**
+   * Makes this object the session's writer, and returns the epoch. Once another writer has been acquired, its changes
+   * fail with `WriterFencedError`. An object acquires only once.
+   */
+  acquireWriter(): Promise<number> {
+    return this.#runInOrder(() => this.#fence.acquireEpoch(this.#sessionId));
   }
 
   /** Returns the last `limit` items, or all, oldest first. It skips a message that is not a JSON object. */
@@ -183,12 +192,18 @@ export class QcommitSession
     });
   }
 
-  /** Deletes the session. Only the run that has deleted it can create it again. */
+  /**
+   * Deletes the session. Only the run that has deleted it can create it again. A writer removes only the items,
+   * because a delete would end its epoch.
+   */
   async clearSession(runContext?: RunContext): Promise<void> {
     const view = this.#findCallerView(runContext);
     await this.#runWrite(view, async () => {
-      await this.#client.delete(this.#sessionId, { expectedVersion: view?.version });
-      view?.recordRemoval({ version: 0, firstIndex: 0, nextIndex: 0 });
+      const expectedVersion = view?.version;
+      let position: Partial<Position> = { version: 0, firstIndex: 0, nextIndex: 0 };
+      if (!this.#fence.hasEpoch(this.#sessionId)) await this.#fence.delete(this.#sessionId, { expectedVersion });
+      else position = await this.#store.writeMessages([], { kind: "replace", expectedVersion });
+      view?.recordRemoval(position);
     });
   }
 
@@ -295,7 +310,7 @@ export class QcommitSession
   }
 
   #runInOrder<Result>(operation: () => Promise<Result>): Promise<Result> {
-    return runExclusive(this.#client, this.#sessionId, operation);
+    return runExclusive(this.#fence.client, this.#sessionId, operation);
   }
 
   #runUpdate<Result>(update: () => Promise<Result>): Promise<Result> {

@@ -5,6 +5,7 @@ import {
   createTypeError,
   getTypeName,
   isUint8Array,
+  validateArray,
   validateCommitId,
   validateCursor,
   validateInteger,
@@ -15,7 +16,8 @@ import {
 } from "./validation.js";
 
 export const maxListLimit = 10_000;
-const maxDeleteCursorSize = 1 << 20;
+/** Bounds a cursor that has a position for each partition. */
+const maxPartitionCursorSize = 1 << 20;
 const maxWaitMs = 60_000;
 
 type Validator = (name: string, value: unknown) => void;
@@ -131,14 +133,33 @@ export const requestSchema: Schema<types.RequestOptions> = {
 export const writeSchema: Schema<types.WriteOptions> = {
   commitId: validateCommitId,
   expectedVersion: validateInteger,
+  writerEpoch: validatePositive,
+  ...requestSchema,
+};
+
+export const writerCommitSchema: Schema<types.WriterCommitOptions> = {
+  truncateFrom: validateInteger,
+  trimBefore: validateInteger,
+  metadata: validateMetadata,
+  ttlMs: validateInteger,
+  expectedVersion: validateInteger,
   ...requestSchema,
 };
 
 export const commitSchema: Schema<types.CommitOptions> = {
-  truncateFrom: validateInteger,
-  trimBefore: validateInteger,
-  metadata: validateMetadata,
+  ...writerCommitSchema,
   ...writeSchema,
+  acquireWriter: validateBoolean,
+  sequence: validatePositive,
+  close: validateBoolean,
+};
+
+export const writerSchema: Schema<types.WriterOptions> = {
+  messages: validateArray,
+  ...writerCommitSchema,
+  ...writeSchema,
+  maxInFlightCount: validatePositive,
+  maxBufferedBytes: validatePositive,
 };
 
 export const rangeSchema: Schema<types.RangeOptions> = {
@@ -158,12 +179,20 @@ export const readSchema: Schema<types.ReadOptions> = {
 export const watchSchema: Schema<types.WatchOptions> = {
   cursor: validateString,
   rewriteVersion: validateInteger,
+  withMetadata: validateBoolean,
+  withTruncations: validateBoolean,
   ...rangeSchema,
+};
+
+export const watchPrefixSchema: Schema<types.WatchPrefixOptions> = {
+  cursor: (name, value) => validateKey(name, value, maxPartitionCursorSize),
+  skipExisting: validateBoolean,
+  ...requestSchema,
 };
 
 export const deletePrefixSchema: Schema<types.DeletePrefixOptions> = {
   dryRun: validateBoolean,
-  cursor: (name, value) => validateKey(name, value, maxDeleteCursorSize),
+  cursor: (name, value) => validateKey(name, value, maxPartitionCursorSize),
   ...requestSchema,
 };
 

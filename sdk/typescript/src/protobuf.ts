@@ -80,6 +80,7 @@ export class FieldReader {
   integer = 0;
   /** The start of the current field's content, which ends at `offset`. */
   #contentOffset = 0;
+  #wireType = 0;
 
   constructor(
     private readonly buffer: Buffer,
@@ -91,7 +92,8 @@ export class FieldReader {
   readField(): boolean {
     if (this.offset === this.endOffset) return false;
     const tag = this.#readVarint();
-    const contentSize = this.#readContentSize(tag & 7);
+    this.#wireType = tag & 7;
+    const contentSize = this.#readContentSize(this.#wireType);
     this.fieldNumber = tag >>> 3;
     this.#contentOffset = this.offset;
     this.offset += contentSize;
@@ -116,7 +118,9 @@ export class FieldReader {
     return new FieldReader(this.buffer, this.#contentOffset, this.offset);
   }
 
-  getPackedIntegers(): number[] {
+  /** Returns the elements of a repeated integer field that this occurrence has, packed or not. */
+  getIntegers(): number[] {
+    if (this.#wireType === wireTypes.varint) return [this.integer];
     const reader = this.getMessage();
     const integers = [];
     while (reader.offset < reader.endOffset) integers.push(reader.#readVarint());

@@ -18,12 +18,17 @@ export enum ErrorCode {
   ERROR_CODE_NOT_LEADER = 12,
   ERROR_CODE_DATA_LOSS = 13,
   ERROR_CODE_OUT_OF_ORDER = 14,
+  ERROR_CODE_WRITER_FENCED = 15,
+  ERROR_CODE_SESSION_CLOSED = 16,
+  ERROR_CODE_SEQUENCE_GAP = 17,
 }
 
 export interface DeleteRequest {
   sessionId: string;
+  /** Empty with a sequence. */
   commitId: string;
   expectedVersion?: number;
+  writerEpoch?: number;
 }
 
 export interface CommitRequest extends DeleteRequest {
@@ -33,11 +38,26 @@ export interface CommitRequest extends DeleteRequest {
   truncateFrom?: number;
   trimBefore?: number;
   metadata?: types.Message;
+  acquireWriter?: boolean;
+  sequence?: number;
+  close?: boolean;
+  ttlMs?: number;
 }
 
 export interface ReadRequest extends Omit<types.ReadOptions, keyof types.RequestOptions> {
   sessionId: string;
   sizeLimit?: number;
+  pushCredit?: number;
+  withMetadata?: boolean;
+  withTruncations?: boolean;
+  knownVersion?: number;
+}
+
+export interface WatchPrefixRequest {
+  prefix: string;
+  cursor: string;
+  skipExisting: boolean;
+  pushCredit: number;
 }
 
 export interface ListPartitionRequest {
@@ -75,6 +95,7 @@ export interface Operation {
   stat?: { sessionId: string };
   listPartition?: ListPartitionRequest;
   flushPartition?: { firstHash: bigint };
+  watchPrefix?: WatchPrefixRequest;
   /** Over HTTP, these replace the two operations on a partition. */
   list?: ListRequest;
   flush?: { sessionId: string };
@@ -114,19 +135,30 @@ export interface Results {
   stat: types.SessionStatus;
   listPartition: ListPartitionResponse;
   flushPartition: { lastHash: bigint };
+  watchPrefix: types.ChangePage;
   list: types.SessionList;
   flush: object;
 }
 
-export type HttpOperationName = Exclude<keyof Operation, "listPartition" | "flushPartition">;
+export type HttpOperationName = Exclude<keyof Operation, "listPartition" | "flushPartition" | "watchPrefix">;
 
 export interface Response extends Partial<Results> {
   id: number;
   error?: Error;
   withholdsCredit?: boolean;
+  isSubscribed?: boolean;
+}
+
+export interface Push {
+  ids: number[];
+  name: "read" | "watchPrefix";
+  /** The encoded page. */
+  body: Buffer;
 }
 
 export interface ResponseBatch {
+  pushes?: Push[];
+  endedIds?: number[];
   responses: Response[];
   error?: Error;
   routes?: Routes;
@@ -140,6 +172,8 @@ export interface Error {
   currentVersion: number;
   route?: Route;
   isExpired: boolean;
+  expectedSequence: number;
+  isFenced: boolean;
 }
 
 export interface WatchedRoute {

@@ -37,6 +37,8 @@ export interface WriteOptions extends RequestOptions {
   commitId?: string;
   /** Fails with `VersionConflictError` unless the session has this version. 0 means that it does not exist. */
   expectedVersion?: number;
+  /** Fails with `WriterFencedError` unless this is the session's current epoch. */
+  writerEpoch?: number;
 }
 
 /** The options of `commit`. */
@@ -47,6 +49,30 @@ export interface CommitOptions extends WriteOptions {
   trimBefore?: number;
   /** Replaces the session's metadata: the text of a JSON value, at most 1,024 bytes. `""` clears it. */
   metadata?: Message;
+  /** Starts a new writer, which fences the previous one. The result has its `writerEpoch`. */
+  acquireWriter?: boolean;
+  /** The commit's number within `writerEpoch`, from 1. It is applied once and in order, and excludes `commitId`. */
+  sequence?: number;
+  /** Closes the session after these messages. */
+  close?: boolean;
+  /** Deletes the session this long after its last commit. 0 removes the TTL. */
+  ttlMs?: number;
+}
+
+/** The options of a writer's `commit` and `closeSession`. `timeoutMs` and `signal` end only the caller's wait. */
+export type WriterCommitOptions = Omit<
+  CommitOptions,
+  "commitId" | "writerEpoch" | "acquireWriter" | "sequence" | "close"
+>;
+
+/** The options of `acquireWriter`. `timeoutMs` applies to the acquisition, and to each batch of the writer. */
+export interface WriterOptions extends Omit<CommitOptions, "acquireWriter" | "sequence" | "close"> {
+  /** Committed together with the acquisition. */
+  messages?: readonly Message[];
+  /** The number of commits in flight, beyond which appends are batched. Default 4, and always 1 over `fetch`. */
+  maxInFlightCount?: number;
+  /** The size of the unacknowledged messages, with 64 bytes added for each, at which a call waits. Default 4 MiB. */
+  maxBufferedBytes?: number;
 }
 
 /** Opaque bytes. A string is stored as UTF-8, so it must not have an unpaired surrogate. */
@@ -58,6 +84,10 @@ export interface CommitResult {
   firstIndex: number;
   nextIndex: number;
   commitTime: Date;
+  /** With `acquireWriter`: the new epoch. */
+  writerEpoch?: number;
+  /** The `sequence` was applied earlier. The other fields then describe the session now. */
+  duplicate?: boolean;
 }
 
 /** Selects messages. `fromIndex` and `lastCount` are mutually exclusive. */
@@ -76,6 +106,39 @@ export interface WatchOptions extends RangeOptions {
   cursor?: string;
   /** The `rewriteVersion` of the page that `fromIndex` comes from. Required if `fromIndex` is above 0. */
   rewriteVersion?: number;
+  /** Adds `metadata` to the first page, and delivers a page whenever that changes. */
+  withMetadata?: boolean;
+  /** Delivers a truncation as a page with `truncated`, instead of throwing `HistoryChangedError`. */
+  withTruncations?: boolean;
+}
+
+/** The options of `watchPrefix`. */
+export interface WatchPrefixOptions extends RequestOptions {
+  /** Resumes after the page with this `cursor`. */
+  cursor?: string;
+  /** Without a cursor, reports only the changes after the first page, instead of starting with every session. */
+  skipExisting?: boolean;
+}
+
+/** The state of a session after one or more changes. A deleted one has no indexes and no `rewriteVersion`. */
+export interface SessionChange {
+  sessionId: string;
+  version: number;
+  updateTime: Date;
+  deleted: boolean;
+  firstIndex: number;
+  nextIndex: number;
+  rewriteVersion: number;
+  closed: boolean;
+}
+
+/** A page of `watchPrefix`, which can be empty. */
+export interface ChangePage {
+  changes: SessionChange[];
+  /** The position after this page. */
+  cursor: string;
+  /** Some deletes since the previous cursor are not known, so compare what you have with a list. */
+  deletesMissing: boolean;
 }
 
 /** The options of `read`. */
@@ -99,6 +162,14 @@ export interface Page {
   clusterId?: string;
   /** With `withCommitTimes`: the commit time of each message. */
   commitTimes?: Date[];
+  /** The session is closed, so a page without `hasMore` has its last messages. */
+  closed?: boolean;
+  /** With `withMetadata`: the session's metadata if it has changed. It is empty if the session has none. */
+  metadata?: Buffer;
+  /** With `withTruncations`: discard your messages from `firstIndex` on, and then add those of this page. */
+  truncated?: boolean;
+  /** With `withTruncations`: a part of the cursor. */
+  knownVersion?: number;
 }
 
 /** A page of `watch`. */
@@ -143,6 +214,15 @@ export interface SessionStatus {
   /** Whether this version is published in the bucket. */
   flushed: boolean;
   metadata?: Buffer;
+  // Each of these four is absent while it is 0 or false.
+  closed?: boolean;
+  ttlMs?: number;
+  /** The current epoch. */
+  writerEpoch?: number;
+  /** The last sequence of that epoch. */
+  sequence?: number;
+  /** The sum of the messages' sizes. Absent if it is not known. */
+  sizeBytes?: number;
 }
 
 /** The options of `list`. */

@@ -9,7 +9,16 @@ export function wrapBytes(bytes: Uint8Array): Buffer {
 }
 
 export function createFailure(message: string, code = pb.ErrorCode.ERROR_CODE_UNAVAILABLE): pb.Error {
-  return { code, message, retryAfterMs: 0, currentVersion: 0, route: undefined, isExpired: false };
+  return {
+    code,
+    message,
+    retryAfterMs: 0,
+    currentVersion: 0,
+    route: undefined,
+    isExpired: false,
+    expectedSequence: 0,
+    isFenced: false,
+  };
 }
 
 /** Reports whether another replica should be tried. */
@@ -17,7 +26,7 @@ export function isLeaderFailure(failure: pb.Error): boolean {
   return (
     failure.code === pb.ErrorCode.ERROR_CODE_NOT_LEADER ||
     (failure.code === pb.ErrorCode.ERROR_CODE_UNAVAILABLE && !isOverload(failure)) ||
-    (failure.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && !failure.isExpired)
+    (failure.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && !failure.isExpired && !failure.isFenced)
   );
 }
 
@@ -41,12 +50,16 @@ const errorClasses: Partial<Record<pb.ErrorCode, new (message: string) => errors
   [pb.ErrorCode.ERROR_CODE_PERMISSION_DENIED]: errors.PermissionDeniedError,
   [pb.ErrorCode.ERROR_CODE_NOT_FOUND]: errors.NotFoundError,
   [pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED]: errors.CommitIdReusedError,
+  [pb.ErrorCode.ERROR_CODE_WRITER_FENCED]: errors.WriterFencedError,
+  [pb.ErrorCode.ERROR_CODE_SESSION_CLOSED]: errors.SessionClosedError,
   [pb.ErrorCode.ERROR_CODE_STORE_UNAVAILABLE]: errors.StoreUnavailableError,
   [pb.ErrorCode.ERROR_CODE_DATA_LOSS]: errors.DataLossError,
 };
 
 /** Converts the failure of a request that had no effect. */
-export function convertFailure({ code, message, currentVersion, retryAfterMs }: pb.Error): errors.QcommitError {
+export function convertFailure(failure: pb.Error): errors.QcommitError {
+  const { code, message, currentVersion, retryAfterMs, expectedSequence } = failure;
+  if (code === pb.ErrorCode.ERROR_CODE_SEQUENCE_GAP) return new errors.SequenceGapError(message, expectedSequence);
   if (code === pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT)
     return new errors.VersionConflictError(message, currentVersion);
   if (code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) return new errors.BufferFullError(message, retryAfterMs);

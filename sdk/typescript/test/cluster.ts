@@ -24,7 +24,7 @@ interface ClusterNode {
   pid: number;
 }
 
-async function stopProcess(child: ChildProcess): Promise<void> {
+export async function stopProcess(child: ChildProcess): Promise<void> {
   if (child.kill()) await once(child, "exit");
 }
 

@@ -1,7 +1,7 @@
 // Compares the SDK's codec with the one that is generated from sessions.proto.
 import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 import { expect, test } from "vitest";
-import { decodeBatch } from "../src/decoding.js";
+import { decodeBatch, decodeResult } from "../src/decoding.js";
 import { encodeBatch, encodeHello, encodeWatches } from "../src/encoding.js";
 import { frameHeaderSize, FrameReader, magic } from "../src/frames.js";
 import { FieldReader, FieldWriter } from "../src/protobuf.js";
@@ -58,11 +58,13 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     route,
     isExpired: true,
     requiredSize: 9,
+    expectedSequence: version + 1n,
+    isFenced: true,
   };
   const messages = [Buffer.alloc(200, 255), Buffer.alloc(0)];
   const metadata = Buffer.from("{}");
   const results: Partial<generated.Response>[] = [
-    { commit: { ...indexes, commitTime: updateTime } },
+    { commit: { ...indexes, commitTime: updateTime, writerEpoch: version + 3n, duplicate: true } },
     { delete: { deleted: integer > 0 } },
     {
       read: {
@@ -73,9 +75,35 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
         payloads: [],
         clusterId: lastHash,
         commitTimes: [updateTime, updateTime + 1000n],
+        closed: true,
+        metadata,
+        truncated: true,
+        knownVersion: version + 4n,
       },
     },
-    { stat: { ...indexes, updateTime, flushed: integer > 0, metadata } },
+    {
+      stat: {
+        ...indexes,
+        updateTime,
+        flushed: integer > 0,
+        metadata,
+        closed: true,
+        ttlMs: 5n,
+        writerEpoch: version + 3n,
+        sequence: version + 4n,
+        sizeBytes: version,
+      },
+    },
+    {
+      watchPrefix: {
+        changes: [
+          { sessionId: "é", ...indexes, updateTime, deleted: integer > 0, rewriteVersion: version + 3n, closed: true },
+        ],
+        cursor: "p",
+        deletesMissing: integer > 0,
+      },
+      isSubscribed: true,
+    },
     {
       listPartition: {
         sessions: [{ sessionId: "\ufeff😀", version, updateTime, metadata, sortPrefix: "7f" }],
@@ -88,9 +116,11 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     { flushPartition: { lastHash } },
     { error },
   ];
-  const responses = results.map((result) => ({ id: version, ...result }) as generated.Response);
+  const responses = results.map(
+    (result) => ({ id: version, isSubscribed: true, withholdsCredit: true, ...result }) as generated.Response,
+  );
   const routes = { routes: [route], hasGateways: integer > 0, clusterId: firstHash, originId: lastHash };
-  return { responses, error, routes, announcedRoutes: [route] };
+  return { responses, error, routes, announcedRoutes: [route], pushes: [], endedIds: [version, 1n] };
 }
 
 test("has the error codes of sessions.proto", () => {
@@ -166,7 +196,36 @@ test.each(integers)("decodes every result with integers from %i, and skips unkno
   // Field 100 has each wire type.
   const writer = generated.ResponseBatch.encode(batch).uint32(800).uint64(lastHash).uint32(801).fixed64(1n);
   const message = writer.uint32(802).string("unknown").uint32(805).fixed32(1).finish();
-  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue(batch));
+  expect({ pushes: [], ...decodeBatch(Buffer.from(message)) }).toEqual(convertValue(batch));
+});
+
+test("decodes pushes", () => {
+  const { responses } = createResponseBatch(2 ** 32);
+  const pushes = responses.flatMap(({ read, watchPrefix }) => ((read ?? watchPrefix) ? { read, watchPrefix } : []));
+  const batch = { ...createResponseBatch(1), pushes: pushes.map((push) => ({ ids: [1n, 300n], ...push })) };
+  const decoded = decodeBatch(Buffer.from(generated.ResponseBatch.encode(batch).finish())).pushes;
+  expect(decoded?.map(({ ids, name, body }) => ({ ...decodeResult(name, body), id: undefined, ids }))).toEqual(
+    convertValue(batch.pushes),
+  );
+});
+
+test("encodes the fields of writers in operations that a node of 0.4.0 refuses", () => {
+  const write = { sessionId: "a", commitId: "b" };
+  const encodeRequest = (operation: pb.Operation) =>
+    decodeRequests(encodeBatch([{ id: 1, operation, precedingCommitIds: [] }]));
+  for (const field of [
+    { acquireWriter: true },
+    { writerEpoch: 2 ** 40 },
+    { sequence: 1 },
+    { close: true },
+    { ttlMs: 0 },
+  ]) {
+    const commit = { ...write, messages: [], messageSizes: [], ...field };
+    expect(encodeRequest({ commit })).toMatchObject([{ commit: undefined, commitV3: field }]);
+  }
+  expect(encodeRequest({ delete: { ...write, writerEpoch: 7 } })).toMatchObject([
+    { delete: undefined, deleteV2: { writerEpoch: 7 } },
+  ]);
 });
 
 test.each([1, 15, 16, 2047, 2048, 2 ** 28, 2 ** 29 - 1])("writes and skips field number %i", (fieldNumber) => {
@@ -194,7 +253,14 @@ test.each([1, 15, 16, 2047, 2048, 2 ** 28, 2 ** 29 - 1])("writes and skips field
 
 test("refuses every truncation of a response", () => {
   for (const response of createResponseBatch(2 ** 32).responses) {
-    const batch = { responses: [response], error: undefined, routes: undefined, announcedRoutes: [] };
+    const batch = {
+      responses: [response],
+      error: undefined,
+      routes: undefined,
+      announcedRoutes: [],
+      pushes: [],
+      endedIds: [],
+    };
     const message = Buffer.from(generated.ResponseBatch.encode(batch).finish());
     for (let size = 1; size < message.length; size++) {
       expect(() => decodeBatch(message.subarray(0, size))).toThrow(RangeError);

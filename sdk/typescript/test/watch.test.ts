@@ -1,5 +1,6 @@
-import { expect, onTestFinished, test, vi } from "vitest";
-import { HistoryChangedError, type QcommitClient } from "../src/index.js";
+import { expect, test, vi } from "vitest";
+import { HistoryChangedError, NotFoundError, type QcommitClient } from "../src/index.js";
+import { watchPages } from "../src/page-reader.js";
 import { decodeMessages, useCluster } from "./cluster.js";
 
 const cluster = useCluster();
@@ -51,13 +52,11 @@ test("resumes from a cursor in the shared format, and only in its session", asyn
 test("detects a trim of a session that was missing", async () => {
   const { client } = cluster;
   const cursor = client.formatCursor("missing", await client.readAll("missing"));
-  const read = client.read.bind(client);
-  const spy = vi.spyOn(client, "read").mockImplementation(async (sessionId, options) => {
-    if (options?.waitMs) await client.commit(sessionId, ["a", "b"], { trimBefore: 1 });
-    return read(sessionId, options);
-  });
-  onTestFinished(() => spy.mockRestore());
-  await expect(client.watch("missing").next()).rejects.toThrow("trimmed");
+  await client.commit("missing", ["a", "b"], { trimBefore: 1 });
+  const takePage = vi.fn().mockRejectedValueOnce(new NotFoundError());
+  takePage.mockResolvedValueOnce(undefined).mockResolvedValueOnce({ read: await client.read("missing") });
+  const pages = watchPages("missing", () => ({ takePage, cancel: vi.fn() }), vi.fn(), {});
+  await expect(pages.next()).rejects.toThrow("trimmed");
   await expect(client.watch("missing", { cursor }).next()).rejects.toThrow("trimmed");
 });
 

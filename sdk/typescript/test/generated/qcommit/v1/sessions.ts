@@ -35,6 +35,9 @@ export enum ErrorCode {
   ERROR_CODE_DATA_LOSS = 13,
   /** ERROR_CODE_OUT_OF_ORDER - Only on Stream. The request had no effect; send it again when its preceding writes have completed. */
   ERROR_CODE_OUT_OF_ORDER = 14,
+  ERROR_CODE_WRITER_FENCED = 15,
+  ERROR_CODE_SESSION_CLOSED = 16,
+  ERROR_CODE_SEQUENCE_GAP = 17,
   UNRECOGNIZED = -1,
 }
 
@@ -61,7 +64,23 @@ export interface CommitRequest {
   /** The messages in the stored payload encoding, instead of the messages field. */
   payload: Uint8Array;
   /** Replaces the session's metadata: a JSON value other than null, of at most 1,024 bytes. Empty clears it. */
-  metadata?: Uint8Array | undefined;
+  metadata?:
+    | Uint8Array
+    | undefined;
+  /** Starts a new writer, which fences the previous one. The response has its writer_epoch. */
+  acquireWriter: boolean;
+  /** Unless 0, the commit fails with WRITER_FENCED if this is not the session's current epoch. */
+  writerEpoch: bigint;
+  /** Unless 0, the number of this commit within writer_epoch, from 1. It excludes commit_id and acquire_writer. */
+  sequence: bigint;
+  /** Closes the session after this commit's messages. */
+  close: boolean;
+  /** The session is deleted this long after its last commit. 0 removes the TTL, and absence keeps it. */
+  ttlMs?:
+    | bigint
+    | undefined;
+  /** Unless 0, the time that is reported as this commit's, for a commit that is copied from elsewhere. */
+  originalTime: bigint;
 }
 
 export interface CommitResponse {
@@ -69,6 +88,10 @@ export interface CommitResponse {
   firstIndex: bigint;
   nextIndex: bigint;
   commitTime: bigint;
+  /** Only with acquire_writer. */
+  writerEpoch: bigint;
+  /** The sequence was applied earlier. The other fields describe the session now, and first_index equals next_index. */
+  duplicate: boolean;
 }
 
 export interface DeleteRequest {
@@ -82,6 +105,8 @@ export interface DeleteRequest {
    * was truncated or recreated since. A node of version 0.3.0 ignores it, which only makes the condition stricter.
    */
   ignoresAppends: boolean;
+  /** As in CommitRequest. On a stream, a delete with it is sent as delete_v2. */
+  writerEpoch: bigint;
 }
 
 export interface DeleteResponse {
@@ -146,6 +171,13 @@ export interface ReadRequest {
   /** Allows the node to answer with payloads instead of messages. The Go SDK sets it. */
   acceptsPayloads: boolean;
   withCommitTimes: boolean;
+  /** Only on a stream. Unless 0, the read does not wait, and asks for later commits of up to this many bytes as pushes. */
+  pushCredit: number;
+  withMetadata: boolean;
+  /** A page may then start below from_index, to replace the messages that were truncated since known_version. */
+  withTruncations: boolean;
+  /** With with_truncations: the version as of which the caller has the messages below from_index, or 0 if it has none. */
+  knownVersion: bigint;
 }
 
 export interface ReadResponse {
@@ -165,6 +197,62 @@ export interface ReadResponse {
   commitTimes: bigint[];
   /** The cluster that assigned the versions. 0 until all its nodes accept a cursor that names it. */
   clusterId: bigint;
+  /** The session is closed, so a page without has_more has its last messages. */
+  closed: boolean;
+  /** With with_metadata: the session's metadata, or empty if it has none. A push may omit it if it is unchanged. */
+  metadata?:
+    | Uint8Array
+    | undefined;
+  /**
+   * With with_truncations: the caller must discard its messages from first_index on. Its earlier ones remain valid,
+   * although rewrite_version has changed.
+   */
+  truncated: boolean;
+  /** With with_truncations: the known_version of the next request. */
+  knownVersion: bigint;
+}
+
+/** WatchPrefixRequest asks for the changes of the sessions with a prefix. docs/subscriptions.md has the rules. */
+export interface WatchPrefixRequest {
+  /** Empty selects every session. */
+  prefix: string;
+  /** That of the last page that the caller has processed. Without one, the watch starts with the existing sessions. */
+  cursor: string;
+  /** Without a cursor, starts with the changes after the first page instead. */
+  skipExisting: boolean;
+  /** As in ReadRequest. */
+  pushCredit: number;
+}
+
+export interface WatchPrefixResponse {
+  /** Each session's changes arrive in ascending version order. */
+  changes: SessionChange[];
+  cursor: string;
+  /**
+   * Some deletes after the previous cursor are no longer known, or a restore has undone changes. Compare what you have
+   * with a list. Every existing session that has changed is still reported.
+   */
+  deletesMissing: boolean;
+}
+
+/** SessionChange is the state of a session after one or more changes. A deleted one has only the first four fields. */
+export interface SessionChange {
+  sessionId: string;
+  version: bigint;
+  updateTime: bigint;
+  deleted: boolean;
+  firstIndex: bigint;
+  nextIndex: bigint;
+  rewriteVersion: bigint;
+  closed: boolean;
+}
+
+/** Push continues the responses to the requests with ids. It has the field of their operation. */
+export interface Push {
+  ids: bigint[];
+  /** It has no payloads. */
+  read: ReadResponse | undefined;
+  watchPrefix: WatchPrefixResponse | undefined;
 }
 
 export interface StatRequest {
@@ -179,6 +267,14 @@ export interface StatResponse {
   flushed: boolean;
   /** Empty if the session has none. */
   metadata: Uint8Array;
+  closed: boolean;
+  /** 0 if the session has no TTL. */
+  ttlMs: bigint;
+  /** The current epoch and its last applied sequence. Each is 0 if there is none. */
+  writerEpoch: bigint;
+  sequence: bigint;
+  /** The sum of the uncompressed sizes of the session's messages. Absent if it is not known. */
+  sizeBytes?: bigint | undefined;
 }
 
 export interface ListRequest {
@@ -282,6 +378,13 @@ export interface Request {
     | undefined;
   /** Only from a node: the name of the token whose capacity a forwarded request takes. */
   tokenName: string;
+  /** These replace commit and delete if those have a field of docs/writers.md, which a node of 0.4.0 would ignore. */
+  commitV3: CommitRequest | undefined;
+  deleteV2:
+    | DeleteRequest
+    | undefined;
+  /** Any node executes this operation, whichever partitions it leads. */
+  watchPrefix: WatchPrefixRequest | undefined;
 }
 
 /**
@@ -307,7 +410,7 @@ export interface RequestBatch {
     | undefined;
   /**
    * IDs of long polls and flushes of earlier batches whose responses the client no longer needs. Each still gets one.
-   * A node up to version 0.3.0 ignores them.
+   * A node up to version 0.3.0 ignores them. The ID of a subscription ends that, without an answer.
    */
   canceledIds: bigint[];
 }
@@ -322,7 +425,19 @@ export interface Response {
   listPartition: ListPartitionResponse | undefined;
   flushPartition: FlushPartitionResponse | undefined;
   error: Error | undefined;
-  deletePrefix: DeletePrefixResponse | undefined;
+  deletePrefix:
+    | DeletePrefixResponse
+    | undefined;
+  /**
+   * For a commit or delete: the partition is overloaded, and the client should not replace this write with another
+   * one. docs/sdk-rules.md has the rules. A node up to version 0.4.0 never sets it.
+   */
+  withholdsCredit: boolean;
+  watchPrefix:
+    | WatchPrefixResponse
+    | undefined;
+  /** Pushes with this id follow, until it appears in ended_ids or the client cancels it. */
+  isSubscribed: boolean;
 }
 
 export interface ResponseBatch {
@@ -337,6 +452,9 @@ export interface ResponseBatch {
     | undefined;
   /** The answers to watched_routes, with the same first_hash. */
   announcedRoutes: Route[];
+  /** A client processes responses, then pushes, and then the IDs of the subscriptions that have ended. */
+  pushes: Push[];
+  endedIds: bigint[];
 }
 
 /** Hello is a client's first message in the framed protocol, which the node answers with a ResponseBatch. */
@@ -370,6 +488,10 @@ export interface Error {
   isExpired: boolean;
   /** Set for the TOO_LARGE of a read with size_limit. */
   requiredSize: number;
+  /** Set for SEQUENCE_GAP: the sequence that the session accepts next. */
+  expectedSequence: bigint;
+  /** Set for an OUTCOME_UNKNOWN that no retry can resolve: a retry of the sequence was refused with WRITER_FENCED. */
+  isFenced: boolean;
 }
 
 export interface GetRoutesRequest {
@@ -412,6 +534,12 @@ function createBaseCommitRequest(): CommitRequest {
     trimBefore: undefined,
     payload: new Uint8Array(0),
     metadata: undefined,
+    acquireWriter: false,
+    writerEpoch: 0n,
+    sequence: 0n,
+    close: false,
+    ttlMs: undefined,
+    originalTime: 0n,
   };
 }
 
@@ -449,6 +577,36 @@ export const CommitRequest: MessageFns<CommitRequest> = {
     }
     if (message.metadata !== undefined) {
       writer.uint32(66).bytes(message.metadata);
+    }
+    if (message.acquireWriter !== false) {
+      writer.uint32(72).bool(message.acquireWriter);
+    }
+    if (message.writerEpoch !== 0n) {
+      if (BigInt.asUintN(64, message.writerEpoch) !== message.writerEpoch) {
+        throw new globalThis.Error("value provided for field message.writerEpoch of type uint64 too large");
+      }
+      writer.uint32(80).uint64(message.writerEpoch);
+    }
+    if (message.sequence !== 0n) {
+      if (BigInt.asUintN(64, message.sequence) !== message.sequence) {
+        throw new globalThis.Error("value provided for field message.sequence of type uint64 too large");
+      }
+      writer.uint32(88).uint64(message.sequence);
+    }
+    if (message.close !== false) {
+      writer.uint32(96).bool(message.close);
+    }
+    if (message.ttlMs !== undefined) {
+      if (BigInt.asUintN(64, message.ttlMs) !== message.ttlMs) {
+        throw new globalThis.Error("value provided for field message.ttlMs of type uint64 too large");
+      }
+      writer.uint32(104).uint64(message.ttlMs);
+    }
+    if (message.originalTime !== 0n) {
+      if (BigInt.asIntN(64, message.originalTime) !== message.originalTime) {
+        throw new globalThis.Error("value provided for field message.originalTime of type int64 too large");
+      }
+      writer.uint32(112).int64(message.originalTime);
     }
     return writer;
   },
@@ -530,6 +688,54 @@ export const CommitRequest: MessageFns<CommitRequest> = {
             message.metadata = reader.bytes();
             continue;
           }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.acquireWriter = reader.bool();
+            continue;
+          }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.writerEpoch = reader.uint64() as bigint;
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.sequence = reader.uint64() as bigint;
+            continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.close = reader.bool();
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.ttlMs = reader.uint64() as bigint;
+            continue;
+          }
+          case 14: {
+            if (tag !== 112) {
+              break;
+            }
+
+            message.originalTime = reader.int64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -544,7 +750,7 @@ export const CommitRequest: MessageFns<CommitRequest> = {
 };
 
 function createBaseCommitResponse(): CommitResponse {
-  return { version: 0n, firstIndex: 0n, nextIndex: 0n, commitTime: 0n };
+  return { version: 0n, firstIndex: 0n, nextIndex: 0n, commitTime: 0n, writerEpoch: 0n, duplicate: false };
 }
 
 export const CommitResponse: MessageFns<CommitResponse> = {
@@ -572,6 +778,15 @@ export const CommitResponse: MessageFns<CommitResponse> = {
         throw new globalThis.Error("value provided for field message.commitTime of type int64 too large");
       }
       writer.uint32(32).int64(message.commitTime);
+    }
+    if (message.writerEpoch !== 0n) {
+      if (BigInt.asUintN(64, message.writerEpoch) !== message.writerEpoch) {
+        throw new globalThis.Error("value provided for field message.writerEpoch of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.writerEpoch);
+    }
+    if (message.duplicate !== false) {
+      writer.uint32(48).bool(message.duplicate);
     }
     return writer;
   },
@@ -621,6 +836,22 @@ export const CommitResponse: MessageFns<CommitResponse> = {
             message.commitTime = reader.int64() as bigint;
             continue;
           }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.writerEpoch = reader.uint64() as bigint;
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.duplicate = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -635,7 +866,7 @@ export const CommitResponse: MessageFns<CommitResponse> = {
 };
 
 function createBaseDeleteRequest(): DeleteRequest {
-  return { sessionId: "", commitId: "", expectedVersion: undefined, ignoresAppends: false };
+  return { sessionId: "", commitId: "", expectedVersion: undefined, ignoresAppends: false, writerEpoch: 0n };
 }
 
 export const DeleteRequest: MessageFns<DeleteRequest> = {
@@ -654,6 +885,12 @@ export const DeleteRequest: MessageFns<DeleteRequest> = {
     }
     if (message.ignoresAppends !== false) {
       writer.uint32(32).bool(message.ignoresAppends);
+    }
+    if (message.writerEpoch !== 0n) {
+      if (BigInt.asUintN(64, message.writerEpoch) !== message.writerEpoch) {
+        throw new globalThis.Error("value provided for field message.writerEpoch of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.writerEpoch);
     }
     return writer;
   },
@@ -701,6 +938,14 @@ export const DeleteRequest: MessageFns<DeleteRequest> = {
             }
 
             message.ignoresAppends = reader.bool();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.writerEpoch = reader.uint64() as bigint;
             continue;
           }
         }
@@ -1057,6 +1302,10 @@ function createBaseReadRequest(): ReadRequest {
     sizeLimit: 0,
     acceptsPayloads: false,
     withCommitTimes: false,
+    pushCredit: 0,
+    withMetadata: false,
+    withTruncations: false,
+    knownVersion: 0n,
   };
 }
 
@@ -1100,6 +1349,21 @@ export const ReadRequest: MessageFns<ReadRequest> = {
     }
     if (message.withCommitTimes !== false) {
       writer.uint32(72).bool(message.withCommitTimes);
+    }
+    if (message.pushCredit !== 0) {
+      writer.uint32(80).uint32(message.pushCredit);
+    }
+    if (message.withMetadata !== false) {
+      writer.uint32(88).bool(message.withMetadata);
+    }
+    if (message.withTruncations !== false) {
+      writer.uint32(96).bool(message.withTruncations);
+    }
+    if (message.knownVersion !== 0n) {
+      if (BigInt.asUintN(64, message.knownVersion) !== message.knownVersion) {
+        throw new globalThis.Error("value provided for field message.knownVersion of type uint64 too large");
+      }
+      writer.uint32(104).uint64(message.knownVersion);
     }
     return writer;
   },
@@ -1189,6 +1453,38 @@ export const ReadRequest: MessageFns<ReadRequest> = {
             message.withCommitTimes = reader.bool();
             continue;
           }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.pushCredit = reader.uint32();
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.withMetadata = reader.bool();
+            continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.withTruncations = reader.bool();
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.knownVersion = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1213,6 +1509,10 @@ function createBaseReadResponse(): ReadResponse {
     payloads: [],
     commitTimes: [],
     clusterId: 0n,
+    closed: false,
+    metadata: undefined,
+    truncated: false,
+    knownVersion: 0n,
   };
 }
 
@@ -1266,6 +1566,21 @@ export const ReadResponse: MessageFns<ReadResponse> = {
         throw new globalThis.Error("value provided for field message.clusterId of type fixed64 too large");
       }
       writer.uint32(73).fixed64(message.clusterId);
+    }
+    if (message.closed !== false) {
+      writer.uint32(80).bool(message.closed);
+    }
+    if (message.metadata !== undefined) {
+      writer.uint32(90).bytes(message.metadata);
+    }
+    if (message.truncated !== false) {
+      writer.uint32(96).bool(message.truncated);
+    }
+    if (message.knownVersion !== 0n) {
+      if (BigInt.asUintN(64, message.knownVersion) !== message.knownVersion) {
+        throw new globalThis.Error("value provided for field message.knownVersion of type uint64 too large");
+      }
+      writer.uint32(104).uint64(message.knownVersion);
     }
     return writer;
   },
@@ -1365,6 +1680,417 @@ export const ReadResponse: MessageFns<ReadResponse> = {
             message.clusterId = reader.fixed64() as bigint;
             continue;
           }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.closed = reader.bool();
+            continue;
+          }
+          case 11: {
+            if (tag !== 90) {
+              break;
+            }
+
+            message.metadata = reader.bytes();
+            continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.truncated = reader.bool();
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.knownVersion = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseWatchPrefixRequest(): WatchPrefixRequest {
+  return { prefix: "", cursor: "", skipExisting: false, pushCredit: 0 };
+}
+
+export const WatchPrefixRequest: MessageFns<WatchPrefixRequest> = {
+  encode(message: WatchPrefixRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.prefix !== "") {
+      writer.uint32(10).string(message.prefix);
+    }
+    if (message.cursor !== "") {
+      writer.uint32(18).string(message.cursor);
+    }
+    if (message.skipExisting !== false) {
+      writer.uint32(24).bool(message.skipExisting);
+    }
+    if (message.pushCredit !== 0) {
+      writer.uint32(32).uint32(message.pushCredit);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): WatchPrefixRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseWatchPrefixRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.prefix = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.cursor = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.skipExisting = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.pushCredit = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseWatchPrefixResponse(): WatchPrefixResponse {
+  return { changes: [], cursor: "", deletesMissing: false };
+}
+
+export const WatchPrefixResponse: MessageFns<WatchPrefixResponse> = {
+  encode(message: WatchPrefixResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.changes) {
+      SessionChange.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.cursor !== "") {
+      writer.uint32(18).string(message.cursor);
+    }
+    if (message.deletesMissing !== false) {
+      writer.uint32(24).bool(message.deletesMissing);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): WatchPrefixResponse {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseWatchPrefixResponse();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.changes.push(SessionChange.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.cursor = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.deletesMissing = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseSessionChange(): SessionChange {
+  return {
+    sessionId: "",
+    version: 0n,
+    updateTime: 0n,
+    deleted: false,
+    firstIndex: 0n,
+    nextIndex: 0n,
+    rewriteVersion: 0n,
+    closed: false,
+  };
+}
+
+export const SessionChange: MessageFns<SessionChange> = {
+  encode(message: SessionChange, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.sessionId !== "") {
+      writer.uint32(10).string(message.sessionId);
+    }
+    if (message.version !== 0n) {
+      if (BigInt.asUintN(64, message.version) !== message.version) {
+        throw new globalThis.Error("value provided for field message.version of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.version);
+    }
+    if (message.updateTime !== 0n) {
+      if (BigInt.asIntN(64, message.updateTime) !== message.updateTime) {
+        throw new globalThis.Error("value provided for field message.updateTime of type int64 too large");
+      }
+      writer.uint32(24).int64(message.updateTime);
+    }
+    if (message.deleted !== false) {
+      writer.uint32(32).bool(message.deleted);
+    }
+    if (message.firstIndex !== 0n) {
+      if (BigInt.asUintN(64, message.firstIndex) !== message.firstIndex) {
+        throw new globalThis.Error("value provided for field message.firstIndex of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.firstIndex);
+    }
+    if (message.nextIndex !== 0n) {
+      if (BigInt.asUintN(64, message.nextIndex) !== message.nextIndex) {
+        throw new globalThis.Error("value provided for field message.nextIndex of type uint64 too large");
+      }
+      writer.uint32(48).uint64(message.nextIndex);
+    }
+    if (message.rewriteVersion !== 0n) {
+      if (BigInt.asUintN(64, message.rewriteVersion) !== message.rewriteVersion) {
+        throw new globalThis.Error("value provided for field message.rewriteVersion of type uint64 too large");
+      }
+      writer.uint32(56).uint64(message.rewriteVersion);
+    }
+    if (message.closed !== false) {
+      writer.uint32(64).bool(message.closed);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): SessionChange {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseSessionChange();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.sessionId = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.version = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.updateTime = reader.int64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.deleted = reader.bool();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.firstIndex = reader.uint64() as bigint;
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.nextIndex = reader.uint64() as bigint;
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.rewriteVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.closed = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBasePush(): Push {
+  return { ids: [], read: undefined, watchPrefix: undefined };
+}
+
+export const Push: MessageFns<Push> = {
+  encode(message: Push, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.ids.length !== 0) {
+      writer.uint32(10).fork();
+      for (const v of message.ids) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field ids of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
+    }
+    if (message.read !== undefined) {
+      ReadResponse.encode(message.read, writer.uint32(18).fork()).join();
+    }
+    if (message.watchPrefix !== undefined) {
+      WatchPrefixResponse.encode(message.watchPrefix, writer.uint32(26).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Push {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBasePush();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag === 8) {
+              message.ids.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 10) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.ids.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.read = ReadResponse.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.watchPrefix = WatchPrefixResponse.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1425,7 +2151,19 @@ export const StatRequest: MessageFns<StatRequest> = {
 };
 
 function createBaseStatResponse(): StatResponse {
-  return { version: 0n, firstIndex: 0n, nextIndex: 0n, updateTime: 0n, flushed: false, metadata: new Uint8Array(0) };
+  return {
+    version: 0n,
+    firstIndex: 0n,
+    nextIndex: 0n,
+    updateTime: 0n,
+    flushed: false,
+    metadata: new Uint8Array(0),
+    closed: false,
+    ttlMs: 0n,
+    writerEpoch: 0n,
+    sequence: 0n,
+    sizeBytes: undefined,
+  };
 }
 
 export const StatResponse: MessageFns<StatResponse> = {
@@ -1459,6 +2197,33 @@ export const StatResponse: MessageFns<StatResponse> = {
     }
     if (message.metadata.length !== 0) {
       writer.uint32(50).bytes(message.metadata);
+    }
+    if (message.closed !== false) {
+      writer.uint32(56).bool(message.closed);
+    }
+    if (message.ttlMs !== 0n) {
+      if (BigInt.asUintN(64, message.ttlMs) !== message.ttlMs) {
+        throw new globalThis.Error("value provided for field message.ttlMs of type uint64 too large");
+      }
+      writer.uint32(64).uint64(message.ttlMs);
+    }
+    if (message.writerEpoch !== 0n) {
+      if (BigInt.asUintN(64, message.writerEpoch) !== message.writerEpoch) {
+        throw new globalThis.Error("value provided for field message.writerEpoch of type uint64 too large");
+      }
+      writer.uint32(72).uint64(message.writerEpoch);
+    }
+    if (message.sequence !== 0n) {
+      if (BigInt.asUintN(64, message.sequence) !== message.sequence) {
+        throw new globalThis.Error("value provided for field message.sequence of type uint64 too large");
+      }
+      writer.uint32(80).uint64(message.sequence);
+    }
+    if (message.sizeBytes !== undefined) {
+      if (BigInt.asUintN(64, message.sizeBytes) !== message.sizeBytes) {
+        throw new globalThis.Error("value provided for field message.sizeBytes of type uint64 too large");
+      }
+      writer.uint32(88).uint64(message.sizeBytes);
     }
     return writer;
   },
@@ -1522,6 +2287,46 @@ export const StatResponse: MessageFns<StatResponse> = {
             }
 
             message.metadata = reader.bytes();
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.closed = reader.bool();
+            continue;
+          }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.ttlMs = reader.uint64() as bigint;
+            continue;
+          }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.writerEpoch = reader.uint64() as bigint;
+            continue;
+          }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.sequence = reader.uint64() as bigint;
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.sizeBytes = reader.uint64() as bigint;
             continue;
           }
         }
@@ -2165,6 +2970,9 @@ function createBaseRequest(): Request {
     listPartitionV2: undefined,
     deletePrefix: undefined,
     tokenName: "",
+    commitV3: undefined,
+    deleteV2: undefined,
+    watchPrefix: undefined,
   };
 }
 
@@ -2217,6 +3025,15 @@ export const Request: MessageFns<Request> = {
     }
     if (message.tokenName !== "") {
       writer.uint32(122).string(message.tokenName);
+    }
+    if (message.commitV3 !== undefined) {
+      CommitRequest.encode(message.commitV3, writer.uint32(130).fork()).join();
+    }
+    if (message.deleteV2 !== undefined) {
+      DeleteRequest.encode(message.deleteV2, writer.uint32(138).fork()).join();
+    }
+    if (message.watchPrefix !== undefined) {
+      WatchPrefixRequest.encode(message.watchPrefix, writer.uint32(162).fork()).join();
     }
     return writer;
   },
@@ -2352,6 +3169,30 @@ export const Request: MessageFns<Request> = {
             }
 
             message.tokenName = reader.string();
+            continue;
+          }
+          case 16: {
+            if (tag !== 130) {
+              break;
+            }
+
+            message.commitV3 = CommitRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 17: {
+            if (tag !== 138) {
+              break;
+            }
+
+            message.deleteV2 = DeleteRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 20: {
+            if (tag !== 162) {
+              break;
+            }
+
+            message.watchPrefix = WatchPrefixRequest.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -2526,6 +3367,9 @@ function createBaseResponse(): Response {
     flushPartition: undefined,
     error: undefined,
     deletePrefix: undefined,
+    withholdsCredit: false,
+    watchPrefix: undefined,
+    isSubscribed: false,
   };
 }
 
@@ -2560,6 +3404,15 @@ export const Response: MessageFns<Response> = {
     }
     if (message.deletePrefix !== undefined) {
       DeletePrefixResponse.encode(message.deletePrefix, writer.uint32(74).fork()).join();
+    }
+    if (message.withholdsCredit !== false) {
+      writer.uint32(120).bool(message.withholdsCredit);
+    }
+    if (message.watchPrefix !== undefined) {
+      WatchPrefixResponse.encode(message.watchPrefix, writer.uint32(98).fork()).join();
+    }
+    if (message.isSubscribed !== false) {
+      writer.uint32(104).bool(message.isSubscribed);
     }
     return writer;
   },
@@ -2649,6 +3502,30 @@ export const Response: MessageFns<Response> = {
             message.deletePrefix = DeletePrefixResponse.decode(reader, reader.uint32());
             continue;
           }
+          case 15: {
+            if (tag !== 120) {
+              break;
+            }
+
+            message.withholdsCredit = reader.bool();
+            continue;
+          }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.watchPrefix = WatchPrefixResponse.decode(reader, reader.uint32());
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.isSubscribed = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2663,7 +3540,7 @@ export const Response: MessageFns<Response> = {
 };
 
 function createBaseResponseBatch(): ResponseBatch {
-  return { responses: [], error: undefined, routes: undefined, announcedRoutes: [] };
+  return { responses: [], error: undefined, routes: undefined, announcedRoutes: [], pushes: [], endedIds: [] };
 }
 
 export const ResponseBatch: MessageFns<ResponseBatch> = {
@@ -2679,6 +3556,19 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
     }
     for (const v of message.announcedRoutes) {
       Route.encode(v!, writer.uint32(42).fork()).join();
+    }
+    for (const v of message.pushes) {
+      Push.encode(v!, writer.uint32(82).fork()).join();
+    }
+    if (message.endedIds.length !== 0) {
+      writer.uint32(90).fork();
+      for (const v of message.endedIds) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field endedIds of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -2727,6 +3617,32 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
 
             message.announcedRoutes.push(Route.decode(reader, reader.uint32()));
             continue;
+          }
+          case 10: {
+            if (tag !== 82) {
+              break;
+            }
+
+            message.pushes.push(Push.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 11: {
+            if (tag === 88) {
+              message.endedIds.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 90) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.endedIds.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
@@ -2854,6 +3770,8 @@ function createBaseError(): Error {
     route: undefined,
     isExpired: false,
     requiredSize: 0,
+    expectedSequence: 0n,
+    isFenced: false,
   };
 }
 
@@ -2882,6 +3800,15 @@ export const Error: MessageFns<Error> = {
     }
     if (message.requiredSize !== 0) {
       writer.uint32(56).uint32(message.requiredSize);
+    }
+    if (message.expectedSequence !== 0n) {
+      if (BigInt.asUintN(64, message.expectedSequence) !== message.expectedSequence) {
+        throw new globalThis.Error("value provided for field message.expectedSequence of type uint64 too large");
+      }
+      writer.uint32(64).uint64(message.expectedSequence);
+    }
+    if (message.isFenced !== false) {
+      writer.uint32(72).bool(message.isFenced);
     }
     return writer;
   },
@@ -2953,6 +3880,22 @@ export const Error: MessageFns<Error> = {
             }
 
             message.requiredSize = reader.uint32();
+            continue;
+          }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.expectedSequence = reader.uint64() as bigint;
+            continue;
+          }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.isFenced = reader.bool();
             continue;
           }
         }
