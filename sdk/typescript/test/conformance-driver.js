@@ -3,6 +3,7 @@ import { createInterface } from "node:readline";
 import { QcommitClient, QcommitError } from "qcommit";
 
 let connection;
+const writers = new Map();
 
 async function executeCall(call) {
   // The scenario may change the cluster before its first call.
@@ -13,9 +14,17 @@ async function executeCall(call) {
     const page = await client.read(call.session, { afterVersion: call.after_version, waitMs: call.wait_ms, timeoutMs });
     return page.messages.map(String);
   }
-  const options = { commitId: call.commit_id, expectedVersion: call.expected_version, timeoutMs };
-  if (call.operation === "delete") await client.delete(call.session, options);
-  else await client.commit(call.session, [call.message], options);
+  const options = { commitId: call.commit_id, expectedVersion: call.expected_version, writerEpoch: call.writer_epoch };
+  const commitOptions = { ...options, acquireWriter: call.acquire_writer, sequence: call.sequence, close: call.close };
+  const { session, message } = call;
+  await {
+    commit: () => client.commit(session, [message], { ...commitOptions, timeoutMs }),
+    delete: () => client.delete(session, { ...options, timeoutMs }),
+    acquire_writer: async () => writers.set(session, await client.acquireWriter(session, { timeoutMs })),
+    append: () => writers.get(session).append([message]),
+    flush_writer: () => writers.get(session).flush(),
+    close_session: () => writers.get(session).closeSession([message]),
+  }[call.operation]();
   return [];
 }
 
@@ -24,7 +33,7 @@ async function printResult(call) {
     console.log(JSON.stringify({ id: call.id, messages: await executeCall(call) }));
   } catch (error) {
     if (!(error instanceof QcommitError)) throw error;
-    console.log(JSON.stringify({ id: call.id, error: error.code, detail: error.message }));
+    console.log(JSON.stringify({ id: call.id, error: error.code, detail: error.message, is_fenced: error.isFenced }));
   }
 }
 
