@@ -41,7 +41,7 @@ type pageReader struct {
 
 // startPrefetch overlaps the transfer of the next page with the decoding and the use of the current one.
 func (r *pageReader) startPrefetch(ctx context.Context) {
-	request, prefetched := r.Request, make(chan *ReadResponse, 1)
+	request, prefetched := r.Request.CloneVT(), make(chan *ReadResponse, 1)
 	r.prefetched = prefetched
 	go func() {
 		page, _ := r.client.router.ReadEncodedPage(ctx, request) // receivePage repeats a read that failed.

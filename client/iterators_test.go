@@ -119,16 +119,25 @@ func checkChangesBetweenPages(t *testing.T, isPrefetched bool) {
 }
 
 func TestWatch(t *testing.T) {
+	t.Run("subscriptions", func(t *testing.T) { testWatch(t, true) })
+	t.Run("long polls", func(t *testing.T) { testWatch(t, false) })
+}
+
+func testWatch(t *testing.T, hasSubscriptions bool) {
 	cluster, c := startClient(t, 1, Options{})
+	if !hasSubscriptions {
+		cluster.IgnoreSubscriptions()
+	}
 	isPolling := make(chan struct{}, 1)
 	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
-		if request.Read.GetWaitMs() > 0 {
+		response := execute()
+		if request.Read.GetWaitMs() > 0 || response.IsSubscribed {
 			select {
 			case isPolling <- struct{}{}:
 			default:
 			}
 		}
-		return execute()
+		return response
 	})
 	expected := generateNumbers(20)
 	var writer sync.WaitGroup

@@ -35,6 +35,13 @@ type (
 	DeletePrefixResponse = pb.DeletePrefixResponse
 )
 
+// The request and the pages of WatchPrefix.
+type (
+	WatchPrefixRequest  = pb.WatchPrefixRequest
+	WatchPrefixResponse = pb.WatchPrefixResponse
+	SessionChange       = pb.SessionChange
+)
+
 // Commit changes a session atomically, and returns once two replicas have synced the change.
 func (c *Client) Commit(ctx context.Context, request *CommitRequest) (*CommitResponse, error) {
 	return c.router.Commit(ctx, request)

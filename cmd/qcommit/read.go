@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 
@@ -123,6 +124,14 @@ func (f *readFlags) printPage(output io.Writer, page *client.ReadResponse, curso
 	result := map[string]any{
 		"encoding": encoding, "messages": values, "first_index": page.FirstIndex, "next_index": page.NextIndex,
 		"version": page.Version, "has_more": page.HasMore,
+	}
+	for name, isSet := range map[string]bool{"closed": page.Closed, "truncated": page.Truncated} {
+		if isSet {
+			result[name] = true
+		}
+	}
+	if page.Metadata != nil {
+		result["metadata"] = json.RawMessage(cmp.Or(string(page.Metadata), "null"))
 	}
 	if cursor != "" {
 		result["cursor"] = cursor

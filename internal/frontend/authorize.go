@@ -26,6 +26,12 @@ func checkQuery(principal *security.Principal, request any) *pb.Error {
 	case *pb.ListPartitionRequest:
 		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix),
 			backend.ValidateListPartition(request))
+	case *pb.WatchPrefixRequest:
+		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix),
+			backend.ValidateWatchPrefix(request))
+	case *pb.ListChangesRequest:
+		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix),
+			backend.ValidateListChanges(request))
 	case *pb.DeletePrefixRequest:
 		return cmp.Or(backend.ValidateDeletePrefix(request),
 			principal.AuthorizeSessions(security.RoleReadWrite, "prefix", request.Prefix))

@@ -24,7 +24,8 @@ type Call struct {
 	request request
 	content requestContent
 	// hasClockBasedID is set while the commit ID is one that this node has generated with its own clock.
-	hasClockBasedID bool
+	hasClockBasedID     bool
+	acceptsSubscription bool
 	// query is nil until the start of a request that is not a write.
 	query      *query
 	isAnswered bool

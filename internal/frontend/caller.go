@@ -33,6 +33,8 @@ type source interface {
 	queueRequest(run *requestRun, r *request, content requestContent, queued admission.Request)
 	// addQuery follows the validation of q. Unless it returns an error, finishQuery follows.
 	addQuery(q *query) *pb.Error
+	// addSubscription precedes addQuery if the operation has push_credit.
+	addSubscription(q *query) *pb.Error
 	// runQuery calls q.run on a task that may block.
 	runQuery(q *query)
 	// finishQuery takes ownership of q.memory, and sends result or err.

@@ -137,7 +137,7 @@ func (q *query) forward(ctx context.Context) (message, error) {
 		defer list.Release()
 		return forwarder.List(ctx, operation)
 	default:
-		response, err := forwarder.ForwardQuery(ctx, operation)
+		response, err := q.forwardQuery(ctx, operation)
 		return getResult(response), err
 	}
 }
@@ -151,7 +151,7 @@ func (q *query) forwardRead(ctx context.Context) (*pb.ReadResponse, error) {
 		if q.memory.limit > 0 {
 			read.SizeLimit = min(read.SizeLimit, uint32(q.memory.limit))
 		}
-		page, err := q.caller.readFromLeader(ctx, read)
+		page, err := q.readFromLeader(ctx, read)
 		requiredSize := int(backend.ConvertError(err).GetRequiredSize())
 		if requiredSize == 0 {
 			return page, err
@@ -164,10 +164,20 @@ func (q *query) forwardRead(ctx context.Context) (*pb.ReadResponse, error) {
 }
 
 // readFromLeader leaves the encoding of a gateway's page to the client and the leader.
-func (c *Caller) readFromLeader(ctx context.Context, read *pb.ReadRequest) (*pb.ReadResponse, error) {
-	if !c.isGateway() {
-		return c.forwarder.Read(ctx, read)
+func (q *query) readFromLeader(ctx context.Context, read *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if !q.isRelayed() {
+		return q.caller.forwarder.Read(ctx, read)
 	}
-	response, err := c.forwarder.ForwardQuery(ctx, read)
+	response, err := q.forwardQuery(ctx, read)
 	return response.GetRead(), err
+}
+
+// forwardQuery keeps the leader's subscription, if operation asks for one.
+func (q *query) forwardQuery(ctx context.Context, operation message) (response *pb.Response, err error) {
+	if q.subscribing == nil {
+		return q.caller.forwarder.ForwardQuery(ctx, operation)
+	}
+	q.subscribing.closeSource()
+	response, q.subscribing.upstream, err = q.caller.forwarder.Subscribe(ctx, operation, relayQueueSize)
+	return response, err
 }

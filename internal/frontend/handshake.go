@@ -81,7 +81,7 @@ func (h *Handshake) OpenStream(options StreamOptions) *Stream {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.queryContext, s.cancelQueries = context.WithCancel(s.ctx)
-	s.outbox = newOutbox(&s.Caller, s.sendNow)
+	s.outbox = newOutbox(&s.Caller, s.sendNow, p.subscriptions.NewOutlet((*outletConnection)(s)))
 	s.watcher = p.Directory.NewWatcher(routing.Client{
 		SendRoutes: s.outbox.addAnnouncements, Forwarder: s.forwarder, GatewaySeed: seed,
 	})

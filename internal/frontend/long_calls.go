@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/qcommit/qcommit/internal/frontend/subscription"
 )
 
 const batchCanceledIDsField protowire.Number = 4
@@ -25,8 +27,8 @@ func (t *longCallTable) addCall(ctx context.Context, id uint64) (_ context.Conte
 	}
 }
 
-// cancelCalls applies the canceled_ids of an encoded RequestBatch, packed or not.
-func (t *longCallTable) cancelCalls(batch []byte) {
+// cancelCalls applies the canceled_ids of an encoded RequestBatch, packed or not, to t and outlet.
+func (t *longCallTable) cancelCalls(batch []byte, outlet *subscription.Outlet) {
 	for field := range iterateFields(batch) {
 		for ids := field.value; field.number == batchCanceledIDsField; {
 			id, size := protowire.ConsumeVarint(ids)
@@ -36,6 +38,7 @@ func (t *longCallTable) cancelCalls(batch []byte) {
 			if cancel, isFound := t.cancelFunctions.Load(id); isFound {
 				cancel.(context.CancelFunc)()
 			}
+			outlet.Cancel(id)
 			ids = ids[size:]
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/frontend/routing"
+	"github.com/qcommit/qcommit/internal/frontend/subscription"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -36,9 +37,11 @@ type outbox struct {
 	// waiting requests that have no timeout.
 	longCallCount, blockingCount atomic.Int64
 	unsent                       unsentResponses
+	outlet                       *subscription.Outlet
 
-	// The sender owns batch, and the reservations of its query results, from takeBatch to releaseBatch.
+	// The sender owns batch, its pushes and the reservations of its query results from takeBatch to releaseBatch.
 	batch        pb.ResponseBatch
+	pushes       *subscription.Pushes
 	reservations []*reservation
 
 	// mutex guards the fields below.
@@ -54,8 +57,8 @@ type outbox struct {
 	isClosed bool
 }
 
-func newOutbox(caller *Caller, wakeSender func()) *outbox {
-	o := &outbox{wakeSender: wakeSender, wakeReceiver: caller.pipeline.runtime.NewSignal()}
+func newOutbox(caller *Caller, wakeSender func(), outlet *subscription.Outlet) *outbox {
+	o := &outbox{wakeSender: wakeSender, outlet: outlet, wakeReceiver: caller.pipeline.runtime.NewSignal()}
 	o.unsent.caller, o.unsent.wakeReceiver = caller, o.wakeReceiver
 	return o
 }
@@ -70,16 +73,16 @@ func (o *outbox) addResponse(response *pb.Response) {
 	}
 }
 
-func (o *outbox) addQueryResult(result queryResult) {
+// queueQueryResult does not wake the sender.
+func (o *outbox) queueQueryResult(result queryResult) {
 	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	if o.isClosed {
 		result.memory.release()
 	} else {
 		o.queryResults = append(o.queryResults, result)
 		o.unsent.addSize(estimateQueuedSize(result.response))
 	}
-	o.mutex.Unlock()
-	o.wakeSender()
 }
 
 func (o *outbox) addPing() {
@@ -160,7 +163,11 @@ func (o *outbox) takeBatch() bool {
 		batch.Responses = append(batch.Responses, result.response)
 		o.reservations = append(o.reservations, result.memory)
 	}
-	return len(batch.Responses)+len(batch.AnnouncedRoutes) > 0
+	// A push must not precede the response that has started its subscription.
+	if len(o.queryResults) == 0 {
+		o.pushes = o.outlet.TakePushes()
+	}
+	return len(batch.Responses)+len(batch.AnnouncedRoutes) > 0 || o.pushes != nil
 }
 
 // getFinalError reports whether the stream has nothing left to send, and the error that ends it.
@@ -179,7 +186,9 @@ func (o *outbox) releaseBatch() {
 	o.requestCount.Add(-int64(len(o.batch.Responses)))
 	o.wakeReceiver.Notify()
 	o.batch.Responses = slices.Delete(o.batch.Responses, 0, len(o.batch.Responses))
-	o.batch.AnnouncedRoutes = nil
+	o.batch = pb.ResponseBatch{Responses: o.batch.Responses}
+	o.outlet.ReleasePushes(o.pushes)
+	o.pushes = nil
 	o.reservations = slices.Delete(o.reservations, 0, len(o.reservations))
 }
 

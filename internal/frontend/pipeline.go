@@ -27,6 +27,7 @@ import (
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/frontend/report"
 	"github.com/qcommit/qcommit/internal/frontend/routing"
+	"github.com/qcommit/qcommit/internal/frontend/subscription"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/router"
@@ -62,8 +63,8 @@ type Options struct {
 	ClientRouting routing.Mode
 	// CoreCount bounds the tasks that read and write small frames at once, and the concurrent lists.
 	CoreCount int
-	// MaxEventStreamCount and CapacityDivisor are passed to capacity.Options.
-	MaxEventStreamCount, CapacityDivisor int
+	// These are passed to capacity.Options.
+	MaxEventStreamCount, CapacityDivisor, MemoryLimit int
 	// StallTimeout is how long a client may pause while it sends a request or receives a response.
 	StallTimeout time.Duration
 	// RequestTimeout is the timeout of a Call whose context has none. Reads and flushes get a multiple of it.
@@ -87,6 +88,8 @@ type Pipeline struct {
 	senders    sendQueue
 	lag        inputLag
 	drainHooks hookList
+
+	subscriptions *subscription.Hub
 
 	// ctx ends at Close, and draining at Drain.
 	ctx, draining            context.Context
@@ -114,7 +117,11 @@ func New(options Options) *Pipeline {
 	p.Limiter = capacity.NewLimiter(capacity.Options{
 		Runtime: runtime, FinishRound: p.finishRound, CoreCount: options.CoreCount,
 		MaxEventStreamCount: options.MaxEventStreamCount, Divisor: options.CapacityDivisor,
+		MemoryLimit: options.MemoryLimit,
 	})
+	p.subscriptions = subscription.NewHub(runtime, func() uint64 { return options.GetRoutes().GetClusterId() })
+	report.RegisterSubscriptionMetrics(options.Registerer, p.subscriptions.GetCount, p.subscriptions.GetPushCount)
+	options.Leaderships.SetChangeQueue(p.results)
 	p.routers = newRouterSet(options, p.Directory)
 	p.ctx, p.stopTasks = context.WithCancel(context.Background())
 	p.draining, p.startDraining = context.WithCancel(p.ctx)

@@ -29,6 +29,13 @@ type query struct {
 	// confirmation is the backend's answer to the submission of a read, until the first attempt uses it.
 	confirmation     backend.Result
 	confirmationTime time.Duration
+	// subscribing is nil unless the query starts a subscription.
+	subscribing *subscribingState
+}
+
+// isRelayed reports whether q goes to the leader through a router, even if this node leads.
+func (q *query) isRelayed() bool {
+	return q.caller.isGateway() || q.subscribing != nil && q.caller.isCall()
 }
 
 func (r *request) startQuery(run *requestRun, content requestContent) *pb.Error {
@@ -46,10 +53,15 @@ func (r *request) startQuery(run *requestRun, content requestContent) *pb.Error 
 	if c.isGateway() && !report.IsLongCall(q.label) && q.label != report.OperationDeletePrefix {
 		q.label = report.OperationForward
 	}
+	if getPushCredit(operation) > 0 {
+		if err := c.source.addSubscription(q); err != nil {
+			return err
+		}
+	}
 	if err := c.source.addQuery(q); err != nil {
 		return err
 	}
-	if isRead && !c.isGateway() {
+	if isRead && !q.isRelayed() {
 		run.submit(backend.Submission{Read: read}, q)
 	} else {
 		c.source.runQuery(q)
@@ -82,7 +94,7 @@ func (q *query) tryFinishRead() (isFinished bool) {
 	if size := page.SizeVT(); q.memory.Reserve(size, size) != nil {
 		return false
 	}
-	q.finish(q.setClusterID(page), nil)
+	q.finish(q.completePage(page), nil)
 	return true
 }
 
@@ -122,11 +134,13 @@ func (q *query) finish(result message, err *pb.Error) {
 // runAttempt decides which node answers q.
 func (q *query) runAttempt(ctx context.Context) (message, error) {
 	c := q.caller
-	switch q.operation.(type) {
+	switch operation := q.operation.(type) {
 	case *pb.ListRequest, *pb.FlushRequest:
 		return q.forward(ctx) // The router asks each partition.
+	case *pb.WatchPrefixRequest:
+		return q.watchPrefix(ctx, operation)
 	}
-	if c.isGateway() {
+	if q.isRelayed() {
 		return q.forward(ctx)
 	}
 	result, err := q.queryBackend(ctx)
@@ -146,17 +160,21 @@ func (q *query) queryBackend(ctx context.Context) (message, error) {
 	switch operation := q.operation.(type) {
 	case *pb.ReadRequest:
 		page, err := q.readPage(ctx)
-		return q.setClusterID(page), err
+		return q.completePage(page), err
 	case *pb.StatRequest:
 		return local.Stat(ctx, operation)
-	case *pb.ListPartitionRequest:
+	case *pb.ListPartitionRequest, *pb.ListChangesRequest:
 		var list capacity.Grant
 		defer list.Release()
 		acquireScan := func() (err error) {
 			list, err = q.acquireList(ctx)
 			return err
 		}
-		return local.ListPartition(backend.WithScanLimiter(ctx, acquireScan), operation)
+		scanContext := backend.WithScanLimiter(ctx, acquireScan)
+		if changes, isChanges := operation.(*pb.ListChangesRequest); isChanges {
+			return local.ListChanges(scanContext, changes)
+		}
+		return local.ListPartition(scanContext, operation.(*pb.ListPartitionRequest))
 	default:
 		return local.FlushPartition(ctx, operation.(*pb.FlushPartitionRequest))
 	}
@@ -180,9 +198,13 @@ func (q *query) newReadAttempt() *pb.ReadRequest {
 	return read
 }
 
-// setClusterID completes a page of the backend, which is nil after an error.
-func (q *query) setClusterID(page *pb.ReadResponse) *pb.ReadResponse {
-	if page != nil {
+// completePage takes a page of the backend, which is nil after an error.
+func (q *query) completePage(page *pb.ReadResponse) *pb.ReadResponse {
+	switch {
+	case page == nil:
+	case page.Version == 0 && q.subscribing != nil:
+		q.subscribing.missingVersion, page.KnownVersion = page.KnownVersion, 0
+	default:
 		page.ClusterId = q.caller.pipeline.Options.GetRoutes().GetClusterId()
 	}
 	return page

@@ -132,10 +132,12 @@ func (r *request) getRemainingTime() time.Duration { return max(0, r.timeout-r.g
 func getOperationLabel(request any) string {
 	switch request := request.(type) {
 	case *pb.ReadRequest:
-		if request.WaitMs > 0 {
+		if request.WaitMs > 0 || request.PushCredit > 0 {
 			return report.OperationLongPoll
 		}
 		return report.OperationRead
+	case *pb.WatchPrefixRequest, *pb.ListChangesRequest:
+		return report.OperationLongPoll
 	case *pb.StatRequest:
 		return report.OperationStat
 	case *pb.ListRequest, *pb.ListPartitionRequest:

@@ -27,6 +27,7 @@ type Stream struct {
 	outbox                *outbox
 	watcher               *routing.Watcher
 	longCalls             longCallTable
+	rights                subscriberRights
 	cancel, cancelQueries context.CancelFunc
 	removeDrainHook       func()
 	// isSendScheduled is set while the stream is in Pipeline.senders, or a timer will add it.
@@ -42,10 +43,21 @@ type Stream struct {
 
 // TakeBatch returns nil if there is nothing to send. Otherwise ReleaseBatch must follow the attempt to send the batch.
 func (s *Stream) TakeBatch() *pb.ResponseBatch {
-	if !s.outbox.takeBatch() {
+	o := s.outbox
+	hasBatch := o.takeBatch()
+	if !s.rights.checkRights(s) {
+		s.pipeline.senders.startSenders()
+		if o.pushes != nil {
+			o.outlet.DiscardPushes(o.pushes)
+		}
+	}
+	if !hasBatch {
 		return nil
 	}
-	return &s.outbox.batch
+	if o.pushes != nil {
+		o.pushes.AddToBatch(&o.batch)
+	}
+	return &o.batch
 }
 
 // ReleaseBatch invalidates the result of TakeBatch, and releases its memory.
@@ -57,6 +69,7 @@ func (s *Stream) GetFinalError() (isFinished bool, err error) { return s.outbox.
 // EndInput makes the stream finish with err once its admitted requests are answered. After io.EOF it finishes without
 // an error, and its queries are not canceled.
 func (s *Stream) EndInput(err error) {
+	s.outbox.outlet.Close()
 	if errors.Is(err, io.EOF) {
 		s.outbox.finish(nil)
 		return
@@ -68,6 +81,7 @@ func (s *Stream) EndInput(err error) {
 // Close discards the unsent and all later responses. Any task may call it, and more than once.
 func (s *Stream) Close() {
 	s.outbox.close()
+	s.outbox.outlet.Close()
 	s.cancel()
 	s.watcher.Close()
 	s.removeDrainHook()
@@ -75,6 +89,11 @@ func (s *Stream) Close() {
 
 func (s *Stream) addResponse(response *pb.Response) {
 	s.outbox.addResponse(response)
+	s.scheduleSend()
+}
+
+// scheduleSend must be followed by sendQueue.startSenders.
+func (s *Stream) scheduleSend() {
 	if s.isSendScheduled.Swap(true) {
 		return
 	}
@@ -98,6 +117,9 @@ func (s *Stream) sendNow() {
 
 func (s *Stream) addQuery(q *query) (err *pb.Error) {
 	if q.task, err = q.acquireTask(); err != nil {
+		if q.subscribing != nil {
+			q.subscribing.downstream.End()
+		}
 		return err
 	}
 	s.connection.CountRequests(1)
@@ -117,5 +139,10 @@ func (s *Stream) finishQuery(q *query, result message, err *pb.Error) {
 	}
 	q.task.Release()
 	s.connection.CountRequests(-1)
-	s.outbox.addQueryResult(queryResult{response: newResponse(q.id, result, err), memory: &q.memory})
+	if queued := (queryResult{response: newResponse(q.id, result, err), memory: &q.memory}); q.subscribing != nil {
+		s.finishSubscribing(q, queued)
+	} else {
+		s.outbox.queueQueryResult(queued)
+	}
+	s.sendNow()
 }

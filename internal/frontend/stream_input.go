@@ -127,8 +127,8 @@ func (s *Stream) processBatch(buffer Buffer, isInPass bool) error {
 	if authenticationError != nil {
 		return authenticationError
 	}
-	if s.outbox.longCallCount.Load() > 0 {
-		s.longCalls.cancelCalls(data)
+	if s.outbox.longCallCount.Load() > 0 || s.outbox.outlet.HasSubscriptions() {
+		s.longCalls.cancelCalls(data, s.outbox.outlet)
 	}
 	if watchedRoutes != nil {
 		if err := s.watchRoutes(watchedRoutes); err != nil {

@@ -161,7 +161,8 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	for _, isSet := range [...]bool{request.Commit != nil, request.Delete != nil, request.Read != nil,
 		request.Stat != nil, request.ListPartition != nil, request.FlushPartition != nil,
 		request.CommitV3 != nil, request.DeleteV2 != nil,
-		request.CommitV2 != nil, request.ReadV2 != nil, request.ListPartitionV2 != nil, request.DeletePrefix != nil} {
+		request.CommitV2 != nil, request.ReadV2 != nil, request.ListPartitionV2 != nil, request.DeletePrefix != nil,
+		request.WatchPrefix != nil, request.ListChanges != nil} {
 		if isSet {
 			operationCount++
 		}
@@ -186,7 +187,10 @@ func copyQuery(request *pb.Request) message {
 		return &pb.ReadRequest{SessionId: strings.Clone(read.SessionId), FromIndex: read.FromIndex,
 			LastCount: read.LastCount, Limit: read.Limit, AfterVersion: read.AfterVersion, WaitMs: read.WaitMs,
 			SizeLimit:       read.SizeLimit,
-			AcceptsPayloads: read.AcceptsPayloads, WithCommitTimes: read.WithCommitTimes}
+			AcceptsPayloads: read.AcceptsPayloads, WithCommitTimes: read.WithCommitTimes, PushCredit: read.PushCredit,
+			WithMetadata: read.WithMetadata, WithTruncations: read.WithTruncations, KnownVersion: read.KnownVersion}
+	case request.WatchPrefix != nil || request.ListChanges != nil:
+		return copyPrefixQuery(request)
 	case request.Stat != nil:
 		return &pb.StatRequest{SessionId: strings.Clone(request.Stat.SessionId)}
 	case request.ListPartition != nil:
@@ -219,6 +223,10 @@ func getOperation(request *pb.Request) message {
 		return request.ListPartition
 	case request.DeletePrefix != nil:
 		return request.DeletePrefix
+	case request.WatchPrefix != nil:
+		return request.WatchPrefix
+	case request.ListChanges != nil:
+		return request.ListChanges
 	default:
 		return request.FlushPartition
 	}
@@ -266,6 +274,8 @@ func newResponse(id uint64, result message, err *pb.Error) *pb.Response {
 		response.ListPartition, _ = result.(*pb.ListPartitionResponse)
 		response.FlushPartition, _ = result.(*pb.FlushPartitionResponse)
 		response.DeletePrefix, _ = result.(*pb.DeletePrefixResponse)
+		response.WatchPrefix, _ = result.(*pb.WatchPrefixResponse)
+		response.ListChanges, _ = result.(*pb.ListChangesResponse)
 	}
 	return response
 }
@@ -281,6 +291,8 @@ func getResult(response *pb.Response) message {
 		return response.Stat
 	case response.GetListPartition() != nil:
 		return response.ListPartition
+	case response.GetListChanges() != nil:
+		return response.ListChanges
 	default:
 		return response.GetFlushPartition()
 	}

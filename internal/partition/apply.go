@@ -43,6 +43,7 @@ func (p *partition) applyData(index uint64, kind logentry.Kind, data []byte) (er
 			p.reads.WakeWatches(batch.GetRecords())
 		}
 		p.state.LastVersion, err = max(p.state.LastVersion, active.LastVersion), reader.Err
+		p.publishWrites(data)
 	}
 	active.Size += size
 	p.writtenBytes += uint64(len(data))
@@ -65,6 +66,7 @@ func (p *partition) applySeal(index uint64) {
 	}
 	p.state.Memtables = append(p.state.Memtables, session.NewMemtable(index, sealed))
 	p.cache.StartEarlyFill(sealed)
+	p.publishProgress()
 }
 
 func (p *partition) applyManifestEffect(index uint64, effect logentry.Effect) error {
@@ -105,6 +107,7 @@ func (p *partition) applySplit(index uint64, effect logentry.Effect) error {
 	if err := state.Group.PrepareSplit(startIndex, index); err != nil {
 		return err
 	}
+	p.endWatches()
 	p.setManifest(effect.Manifest)
 	state.Group.Split(rightID, index, effect.RightMembers, startIndex, format.EncodeManifest(state.Published))
 	if child := p.shard.findPartition(rightID); child != nil {
@@ -116,7 +119,6 @@ func (p *partition) applySplit(index uint64, effect logentry.Effect) error {
 		p.shard.manager.leaderships.SetLeading(state.Group.ID(), state.Manifest.LastHash, true)
 		p.flushes.StopTerm()
 		p.flushes.StartTerm(p.writer)
-		p.reads.WakeAllWatches()
 	}
 	return nil
 }

@@ -50,13 +50,13 @@ func (p *partition) SetLeading(isLeading bool) {
 	p.writer.abandonProposals()
 	p.flushes.StopTerm()
 	p.writer, p.state.LastStoreError = nil, ""
-	p.reads.WakeAllWatches()
+	p.endWatches()
 }
 
 // Process implements replication.StateMachine.
 func (p *partition) Process() {
 	if p.writer == nil && !p.state.Group.IsBlocked() {
-		p.reads.WakeAllWatches() // A blocked leader accepts watches, and loses its leadership without SetLeading.
+		p.endWatches() // A blocked leader accepts watches, and loses its leadership without SetLeading.
 	}
 	p.flushes.Advance()
 	p.processWrites()
@@ -81,6 +81,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 }
 
 func (p *partition) releaseState() {
+	p.endWatches()
 	if p.cancelOpen != nil {
 		p.cancelOpen()
 		p.cancelOpen = nil

@@ -103,7 +103,7 @@ func (s *Shard) NewStateMachine(group *replication.Group) replication.StateMachi
 	logger := s.node.Logger.With("partition", fmt.Sprintf("%016x", group.ID()))
 	state := &replica.State{Node: s.node, Host: s.host, Group: group, Logger: logger}
 	p := &partition{shard: s, state: state, reads: &read.Replica{State: state}}
-	p.flushes = s.manager.flushes.NewReplica(s, state, p.reads.WakeAllWatches)
+	p.flushes = s.manager.flushes.NewReplica(s, state, p.endWatches)
 	p.cache = s.cache.NewReplica(state, p.IsReady)
 	s.partitions = append(s.partitions, p)
 	slices.SortFunc(s.partitions, func(a, b *partition) int {

@@ -76,6 +76,11 @@ func (s *Shards) ListPartition(
 	return s.findShard(request.FirstHash).ListPartition(ctx, request)
 }
 
+// ListChanges implements backend.Backend.
+func (s *Shards) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	return s.findShard(request.Position.FirstHash).ListChanges(ctx, request)
+}
+
 // FlushPartition implements backend.Backend.
 func (s *Shards) FlushPartition(
 	ctx context.Context, request *pb.FlushPartitionRequest,

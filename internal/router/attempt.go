@@ -48,6 +48,7 @@ func (call *call) fillRequest(request *pb.Request, now time.Duration) {
 		Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
 		Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
 		DeletePrefix: call.request.DeletePrefix, TokenName: call.request.TokenName,
+		WatchPrefix: call.request.WatchPrefix, ListChanges: call.request.ListChanges,
 		PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: getMillisecondsUntil(call.deadline, now),
 	}
 	backend.MoveToVersionedField(request)
@@ -88,7 +89,7 @@ func (call *call) abandonAttemptLocked() {
 	if call.attempt.isSent && call.isWrite() {
 		call.isOutcomeUnknown = true
 	}
-	isLongCall := call.getWaitDuration() > 0 || call.request.FlushPartition != nil
+	isLongCall := call.getWaitDuration() > 0 || call.request.FlushPartition != nil || call.subscription != nil
 	if s := call.attempt.stream; call.attempt.isSent && isLongCall && s.failure == nil {
 		s.canceledIDs = append(s.canceledIDs, call.attempt.id)
 		s.hasWork.Notify()
@@ -99,6 +100,9 @@ func (call *call) abandonAttemptLocked() {
 func (d *dispatcher) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		if call := d.pending.findAttempt(response.Id); call != nil {
+			if response.IsSubscribed && call.subscription != nil {
+				d.addSubscriptionLocked(call)
+			}
 			credits := call.attempt.credits
 			if credits == nil || d.options.IgnoresCredits {
 				d.handleResponseLocked(call, response)

@@ -53,6 +53,8 @@ type call struct {
 	// Either callback is called or done is notified.
 	callback func(*pb.CommitResponse, error)
 	done     sched.Signal
+	// subscription is nil unless the request has push_credit.
+	subscription *Subscription
 
 	state        callState
 	queue        *queue
@@ -85,7 +87,7 @@ func (call *call) isWrite() bool { return call.request.Commit != nil || call.req
 // getSize returns about the size of the encoded request.
 func (call *call) getSize() int {
 	return len(call.commit.Payload) + len(call.commit.Metadata) + len(call.sessionID) +
-		len(call.request.DeletePrefix.GetCursor()) + 64
+		len(call.request.DeletePrefix.GetCursor()) + len(call.request.WatchPrefix.GetCursor()) + 64
 }
 
 func (call *call) getCommitID() string {

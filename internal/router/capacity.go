@@ -25,6 +25,9 @@ func newCapacity(runtime sched.Runtime, maxCount int, maxBytes int64) *capacity 
 
 // tryAcquireWeight sets call.weight, and acquires it unless that would block or call has it already.
 func (c *capacity) tryAcquireWeight(call *call) bool {
+	if call.subscription != nil {
+		return true // Watches never take the capacity of commits.
+	}
 	call.weight = min(max(int64(len(call.commit.Payload)), c.minCallWeight), c.maxBytes)
 	call.hasWeight = call.hasWeight || c.weights.TryAcquire(call.weight)
 	return call.hasWeight

@@ -61,12 +61,16 @@ func (r *Router) newForwardedWrite(request *pb.Request) (*call, error) {
 
 // ForwardQuery waits for the response to query, which is a validated operation of a Request other than a write.
 func (r *Router) ForwardQuery(ctx context.Context, query any) (*pb.Response, error) {
+	return r.dispatcher.execute(ctx, newQueryCall(query))
+}
+
+func newQueryCall(query any) *call {
 	call := &call{class: reads}
 	switch query := query.(type) {
 	case *pb.ReadRequest:
 		call.request.Read = query
 		call.setSession(query.SessionId, reads)
-		if query.SizeLimit > 0 && query.SizeLimit <= largeCommitSize && query.WaitMs == 0 {
+		if query.SizeLimit > 0 && query.SizeLimit <= largeCommitSize && (query.WaitMs == 0 || query.PushCredit > 0) {
 			call.class = smallWrites
 		}
 	case *pb.StatRequest:
@@ -76,8 +80,13 @@ func (r *Router) ForwardQuery(ctx context.Context, query any) (*pb.Response, err
 		call.request.ListPartition, call.hash = query, query.FirstHash
 	case *pb.FlushPartitionRequest:
 		call.request.FlushPartition, call.hash = query, query.FirstHash
+	case *pb.ListChangesRequest:
+		call.request.ListChanges, call.hash = query, query.Position.FirstHash
+	case *pb.WatchPrefixRequest:
+		// Any node can execute the request. The hash spreads different prefixes over the nodes.
+		call.request.WatchPrefix, call.hash = query, uint64(keyspace.HashSessionID(query.Prefix))
 	}
-	return r.dispatcher.execute(ctx, call)
+	return call
 }
 
 // IsFailing reports whether the last attempts for the partition of hash have found no leader.

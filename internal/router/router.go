@@ -10,6 +10,8 @@
 //	stream.go     sends it and receives the response
 //	retry.go      decides on another attempt; failover.go and route_watch.go select its node
 //	results.go    runs its callback
+//
+// subscription.go receives the pushes that follow a response. watch.go and prefix_feed.go are built on it.
 package router
 
 import (
@@ -63,11 +65,12 @@ func New(options Options) *Router {
 // Connect implements client.Client.Connect.
 func (r *Router) Connect(ctx context.Context) error { return r.dispatcher.refresher.refreshNow(ctx) }
 
-// IsIdle reports whether the router holds no state of any call.
+// IsIdle reports whether the router holds no state of any call or subscription.
 func (r *Router) IsIdle() bool {
 	r.dispatcher.mutex.Lock()
 	defer r.dispatcher.mutex.Unlock()
-	return len(r.dispatcher.writeQueues) == 0 && r.dispatcher.pending.isEmpty()
+	return len(r.dispatcher.writeQueues) == 0 && r.dispatcher.pending.isEmpty() &&
+		!r.dispatcher.hasSubscriptionsLocked()
 }
 
 // Close fails the incomplete calls, waits for their callbacks and closes all connections. No callback may call it.

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -33,7 +34,9 @@ type partition struct {
 	waitingQueues []*queue
 	// backoffID changes to cancel the timers of a backoff.
 	backoffID int
-	credits   creditWindow
+	// subscribingWindow is nil until the first request for a subscription.
+	subscribingWindow *sched.Semaphore
+	credits           creditWindow
 }
 
 func (p *partition) containsHash(hash uint64) bool { return hash >= p.firstHash && hash <= p.lastHash }

@@ -69,6 +69,7 @@ type stream struct {
 	// watchedHashes holds the first hash of each route that is in unsentWatches, or sent and not yet announced.
 	watchedHashes map[uint64]bool
 	unsentWatches []*pb.Route
+	subscriptions subscriptionTable
 	// lastInputTime is when a sweep last found new input.
 	lastInputTime time.Duration
 	// silenceStart is zero, or when a sweep found the stream waiting for input or pinged it.
@@ -100,10 +101,13 @@ func (s *stream) runReceiver(ctx context.Context, clusterID uint64) error {
 		} else if batch.Error != nil {
 			return batch.Error
 		}
-		d.mutex.Lock()
-		s.hasReceived = true
-		d.results.runAndReportLocked(func() { d.handleBatchLocked(s, batch) })
-		d.mutex.Unlock()
+		if len(batch.Responses)+len(batch.AnnouncedRoutes) > 0 || len(batch.Pushes) == 0 {
+			d.mutex.Lock()
+			s.hasReceived = true
+			d.results.runAndReportLocked(func() { d.handleBatchLocked(s, batch) })
+			d.mutex.Unlock()
+		}
+		s.handlePushes(batch)
 		clear(batch.Responses)
 		*batch = pb.ResponseBatch{Responses: batch.Responses[:0]}
 	}
@@ -208,6 +212,9 @@ func (d *dispatcher) failStreamLocked(s *stream, failure *pb.Error) {
 		d.startTask(s.connection.Close)
 	}
 	s.failure, s.unsentIDs, s.redialTime = failure, nil, d.runtime.Elapsed()+timeouts.WatchRedialDelay
+	for _, group := range s.subscriptions.groups {
+		group.endLocked()
+	}
 	// A node checks the token before it reads a request, and a retry would not change the answer.
 	isRefused := isAccessError(failure) && !s.hasReceived
 	for _, call := range d.pending.filter(func(call *call) bool {

@@ -60,7 +60,7 @@ func (p *streamPool) removeStreamsLocked(isMatch func(*stream) bool) {
 func (p *streamPool) closeIdleStreamsLocked(pingTime time.Duration, failure *pb.Error) {
 	for _, s := range p.ordered {
 		s.recordNewInput()
-		if s.connection != nil && s.failure == nil && s.inFlightCount == 0 && s.lastInputTime < pingTime {
+		if s.connection != nil && s.failure == nil && s.isIdleLocked() && s.lastInputTime < pingTime {
 			p.dispatcher.failStreamLocked(s, failure)
 			s.redialTime = 0 // Its node has not failed, so a watch may connect at once.
 		}

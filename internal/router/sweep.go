@@ -17,7 +17,7 @@ func (d *dispatcher) trackLocked(call *call) {
 }
 
 func (d *dispatcher) scheduleSweepLocked() {
-	if d.isSweepScheduled = !d.pending.isEmpty(); d.isSweepScheduled {
+	if d.isSweepScheduled = !d.pending.isEmpty() || d.hasSubscriptionsLocked(); d.isSweepScheduled {
 		d.runAfter(timeouts.SweepInterval, d.sweepLocked)
 	}
 }
@@ -28,6 +28,7 @@ func (d *dispatcher) sweepLocked() {
 	d.streams.removeStreamsLocked(func(s *stream) bool { return s.failure != nil && now > s.redialTime })
 	for _, s := range d.streams.ordered {
 		s.checkSilenceLocked(now)
+		s.checkSubscriptionsLocked()
 	}
 	for _, call := range d.pending.filter(func(call *call) bool {
 		return call.isCreditOverdue(now) || d.getInterruption(call, now) != nil
@@ -62,9 +63,12 @@ func (s *stream) checkSilenceLocked(now time.Duration) {
 	d := s.dispatcher
 	s.recordNewInput()
 	interval := s.pingInterval
+	if s.inFlightCount == 0 {
+		interval = timeouts.MaxPingInterval
+	}
 	switch {
 	case s.failure != nil:
-	case s.inFlightCount == 0 || s.connection == nil:
+	case s.isIdleLocked() || s.connection == nil:
 	case s.silenceStart == 0:
 		s.silenceStart = now
 	case now-s.silenceStart < interval:

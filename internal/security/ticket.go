@@ -39,16 +39,26 @@ func (c *Config) formatTicket(tokenDigest string, expiryMs int64, sessionID stri
 	return fmt.Sprintf("%s%x", claims, signature.Sum(nil)), nil
 }
 
+func parseTicket(ticket string) (tokenDigest string, expiryMs int64) {
+	var fields [4]string
+	copy(fields[:], strings.SplitN(ticket, ".", len(fields)))
+	expiryMs, _ = strconv.ParseInt(fields[2], 10, 64)
+	return fields[1], expiryMs
+}
+
+// GetTicketExpiry returns the end of a ticket that AuthenticateWatchTicket has accepted.
+func GetTicketExpiry(ticket string) time.Time {
+	_, expiryMs := parseTicket(ticket)
+	return time.UnixMilli(expiryMs)
+}
+
 // AuthenticateWatchTicket returns the current principal of the token that issued ticket for sessionID.
 // The caller must use it only to read that session.
 func (c *Config) AuthenticateWatchTicket(ticket, sessionID string) (*Principal, *pb.Error) {
 	if c == nil {
 		return unrestrictedPrincipal, nil
 	}
-	var fields [4]string
-	copy(fields[:], strings.SplitN(ticket, ".", len(fields)))
-	tokenDigest := fields[1]
-	expiryMs, _ := strconv.ParseInt(fields[2], 10, 64) // A malformed field fails the comparison.
+	tokenDigest, expiryMs := parseTicket(ticket) // A malformed field fails the comparison.
 	expected, err := c.formatTicket(tokenDigest, expiryMs, sessionID)
 	if err != nil || !hmac.Equal([]byte(ticket), []byte(expected)) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,

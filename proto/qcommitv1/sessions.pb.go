@@ -1326,6 +1326,217 @@ func (x *SessionChange) GetClosed() bool {
 	return false
 }
 
+// ListChangesRequest is how a node serves a prefix watch. It asks the partition of position.first_hash.
+type ListChangesRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Prefix   string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Position *ChangePosition        `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// These are as in WatchPrefixRequest.
+	SkipExisting  bool   `protobuf:"varint,3,opt,name=skip_existing,json=skipExisting,proto3" json:"skip_existing,omitempty"`
+	PushCredit    uint32 `protobuf:"varint,4,opt,name=push_credit,json=pushCredit,proto3" json:"push_credit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesRequest) Reset() {
+	*x = ListChangesRequest{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesRequest) ProtoMessage() {}
+
+func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListChangesRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListChangesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListChangesRequest) GetPosition() *ChangePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListChangesRequest) GetSkipExisting() bool {
+	if x != nil {
+		return x.SkipExisting
+	}
+	return false
+}
+
+func (x *ListChangesRequest) GetPushCredit() uint32 {
+	if x != nil {
+		return x.PushCredit
+	}
+	return 0
+}
+
+// ChangePosition says which changes of the sessions in first_hash to last_hash, inclusive, are still to be reported.
+type ChangePosition struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	LastHash  uint64                 `protobuf:"fixed64,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	// The existing sessions with at least this version.
+	NextVersion uint64 `protobuf:"varint,3,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	// The deletes with at least this version, which is not below next_version. 0 starts a watch.
+	NextDeleteVersion uint64 `protobuf:"varint,4,opt,name=next_delete_version,json=nextDeleteVersion,proto3" json:"next_delete_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ChangePosition) Reset() {
+	*x = ChangePosition{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePosition) ProtoMessage() {}
+
+func (x *ChangePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePosition.ProtoReflect.Descriptor instead.
+func (*ChangePosition) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ChangePosition) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *ChangePosition) GetLastHash() uint64 {
+	if x != nil {
+		return x.LastHash
+	}
+	return 0
+}
+
+func (x *ChangePosition) GetNextVersion() uint64 {
+	if x != nil {
+		return x.NextVersion
+	}
+	return 0
+}
+
+func (x *ChangePosition) GetNextDeleteVersion() uint64 {
+	if x != nil {
+		return x.NextDeleteVersion
+	}
+	return 0
+}
+
+type ListChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by version.
+	Changes []*SessionChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The position after changes. Its range ends with the partition at the latest. A push has only next_version.
+	Position       *ChangePosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	HasMore        bool            `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	DeletesMissing bool            `protobuf:"varint,4,opt,name=deletes_missing,json=deletesMissing,proto3" json:"deletes_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListChangesResponse) Reset() {
+	*x = ListChangesResponse{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesResponse) ProtoMessage() {}
+
+func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
+func (*ListChangesResponse) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListChangesResponse) GetChanges() []*SessionChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetPosition() *ChangePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *ListChangesResponse) GetDeletesMissing() bool {
+	if x != nil {
+		return x.DeletesMissing
+	}
+	return false
+}
+
 // Push continues the responses to the requests with ids. It has the field of their operation.
 type Push struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,13 +1544,14 @@ type Push struct {
 	// It has no payloads.
 	Read          *ReadResponse        `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
 	WatchPrefix   *WatchPrefixResponse `protobuf:"bytes,3,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
+	ListChanges   *ListChangesResponse `protobuf:"bytes,4,opt,name=list_changes,json=listChanges,proto3" json:"list_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1563,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1576,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Push) GetIds() []uint64 {
@@ -1388,6 +1600,13 @@ func (x *Push) GetWatchPrefix() *WatchPrefixResponse {
 	return nil
 }
 
+func (x *Push) GetListChanges() *ListChangesResponse {
+	if x != nil {
+		return x.ListChanges
+	}
+	return nil
+}
+
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SessionId     string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -1397,7 +1616,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1628,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1641,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatRequest) GetSessionId() string {
@@ -1455,7 +1674,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1686,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1699,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatResponse) GetVersion() uint64 {
@@ -1572,7 +1791,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1803,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1816,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -1643,7 +1862,7 @@ type SessionSummary struct {
 
 func (x *SessionSummary) Reset() {
 	*x = SessionSummary{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1874,7 @@ func (x *SessionSummary) String() string {
 func (*SessionSummary) ProtoMessage() {}
 
 func (x *SessionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1887,7 @@ func (x *SessionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSummary.ProtoReflect.Descriptor instead.
 func (*SessionSummary) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SessionSummary) GetSessionId() string {
@@ -1716,7 +1935,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1947,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1960,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListResponse) GetSessions() []*SessionSummary {
@@ -1768,7 +1987,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1999,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +2012,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FlushRequest) GetSessionId() string {
@@ -1811,7 +2030,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2042,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2055,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
 }
 
 // ListPartitionRequest lists the sessions of the partition that contains first_hash.
@@ -1856,7 +2075,7 @@ type ListPartitionRequest struct {
 
 func (x *ListPartitionRequest) Reset() {
 	*x = ListPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2087,7 @@ func (x *ListPartitionRequest) String() string {
 func (*ListPartitionRequest) ProtoMessage() {}
 
 func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2100,7 @@ func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPartitionRequest) GetFirstHash() uint64 {
@@ -1942,7 +2161,7 @@ type ListPartitionResponse struct {
 
 func (x *ListPartitionResponse) Reset() {
 	*x = ListPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2173,7 @@ func (x *ListPartitionResponse) String() string {
 func (*ListPartitionResponse) ProtoMessage() {}
 
 func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2186,7 @@ func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPartitionResponse) GetSessions() []*SessionSummary {
@@ -2015,7 +2234,7 @@ type FlushPartitionRequest struct {
 
 func (x *FlushPartitionRequest) Reset() {
 	*x = FlushPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2246,7 @@ func (x *FlushPartitionRequest) String() string {
 func (*FlushPartitionRequest) ProtoMessage() {}
 
 func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2259,7 @@ func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionRequest.ProtoReflect.Descriptor instead.
 func (*FlushPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FlushPartitionRequest) GetFirstHash() uint64 {
@@ -2060,7 +2279,7 @@ type FlushPartitionResponse struct {
 
 func (x *FlushPartitionResponse) Reset() {
 	*x = FlushPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2291,7 @@ func (x *FlushPartitionResponse) String() string {
 func (*FlushPartitionResponse) ProtoMessage() {}
 
 func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2304,7 @@ func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionResponse.ProtoReflect.Descriptor instead.
 func (*FlushPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FlushPartitionResponse) GetLastHash() uint64 {
@@ -2127,13 +2346,14 @@ type Request struct {
 	DeleteV2 *DeleteRequest `protobuf:"bytes,17,opt,name=delete_v2,json=deleteV2,proto3" json:"delete_v2,omitempty"`
 	// Any node executes this operation, whichever partitions it leads.
 	WatchPrefix   *WatchPrefixRequest `protobuf:"bytes,20,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
+	ListChanges   *ListChangesRequest `protobuf:"bytes,21,opt,name=list_changes,json=listChanges,proto3" json:"list_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2365,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2378,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Request) GetId() uint64 {
@@ -2287,6 +2507,13 @@ func (x *Request) GetWatchPrefix() *WatchPrefixRequest {
 	return nil
 }
 
+func (x *Request) GetListChanges() *ListChangesRequest {
+	if x != nil {
+		return x.ListChanges
+	}
+	return nil
+}
+
 // WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
 // before the deduplication window and the commit ID is unknown, the node answers OUTCOME_UNKNOWN with is_expired.
 type WriteAge struct {
@@ -2301,7 +2528,7 @@ type WriteAge struct {
 
 func (x *WriteAge) Reset() {
 	*x = WriteAge{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2540,7 @@ func (x *WriteAge) String() string {
 func (*WriteAge) ProtoMessage() {}
 
 func (x *WriteAge) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2553,7 @@ func (x *WriteAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAge.ProtoReflect.Descriptor instead.
 func (*WriteAge) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WriteAge) GetCallMs() uint64 {
@@ -2359,7 +2586,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2598,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2611,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2425,14 +2652,15 @@ type Response struct {
 	WithholdsCredit bool                 `protobuf:"varint,15,opt,name=withholds_credit,json=withholdsCredit,proto3" json:"withholds_credit,omitempty"`
 	WatchPrefix     *WatchPrefixResponse `protobuf:"bytes,12,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
 	// Pushes with this id follow, until it appears in ended_ids or the client cancels it.
-	IsSubscribed  bool `protobuf:"varint,13,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
+	IsSubscribed  bool                 `protobuf:"varint,13,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
+	ListChanges   *ListChangesResponse `protobuf:"bytes,14,opt,name=list_changes,json=listChanges,proto3" json:"list_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2672,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2685,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2544,6 +2772,13 @@ func (x *Response) GetIsSubscribed() bool {
 	return false
 }
 
+func (x *Response) GetListChanges() *ListChangesResponse {
+	if x != nil {
+		return x.ListChanges
+	}
+	return nil
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2562,7 +2797,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2809,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2822,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2652,7 +2887,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2899,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2912,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{30}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Hello) GetToken() string {
@@ -2745,7 +2980,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2992,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +3005,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{31}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2844,7 +3079,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +3091,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3104,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{32}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{35}
 }
 
 // Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive.
@@ -2892,7 +3127,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3139,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3152,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{33}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -2977,7 +3212,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3224,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3237,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{34}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -3164,11 +3399,29 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12'\n" +
 	"\x0frewrite_version\x18\a \x01(\x04R\x0erewriteVersion\x12\x16\n" +
-	"\x06closed\x18\b \x01(\bR\x06closed\"\x8a\x01\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\"\xaa\x01\n" +
+	"\x12ListChangesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x126\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.v1.ChangePositionR\bposition\x12#\n" +
+	"\rskip_existing\x18\x03 \x01(\bR\fskipExisting\x12\x1f\n" +
+	"\vpush_credit\x18\x04 \x01(\rR\n" +
+	"pushCredit\"\x9f\x01\n" +
+	"\x0eChangePosition\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12!\n" +
+	"\fnext_version\x18\x03 \x01(\x04R\vnextVersion\x12.\n" +
+	"\x13next_delete_version\x18\x04 \x01(\x04R\x11nextDeleteVersion\"\xc6\x01\n" +
+	"\x13ListChangesResponse\x123\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.qcommit.v1.SessionChangeR\achanges\x126\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.v1.ChangePositionR\bposition\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12'\n" +
+	"\x0fdeletes_missing\x18\x04 \x01(\bR\x0edeletesMissing\"\xce\x01\n" +
 	"\x04Push\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12,\n" +
 	"\x04read\x18\x02 \x01(\v2\x18.qcommit.v1.ReadResponseR\x04read\x12B\n" +
-	"\fwatch_prefix\x18\x03 \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\",\n" +
+	"\fwatch_prefix\x18\x03 \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\x12B\n" +
+	"\flist_changes\x18\x04 \x01(\v2\x1f.qcommit.v1.ListChangesResponseR\vlistChanges\",\n" +
 	"\vStatRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\"\xe0\x02\n" +
@@ -3229,7 +3482,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xb7\a\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xfa\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -3251,14 +3504,15 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"token_name\x18\x0f \x01(\tR\ttokenName\x126\n" +
 	"\tcommit_v3\x18\x10 \x01(\v2\x19.qcommit.v1.CommitRequestR\bcommitV3\x126\n" +
 	"\tdelete_v2\x18\x11 \x01(\v2\x19.qcommit.v1.DeleteRequestR\bdeleteV2\x12A\n" +
-	"\fwatch_prefix\x18\x14 \x01(\v2\x1e.qcommit.v1.WatchPrefixRequestR\vwatchPrefix\"H\n" +
+	"\fwatch_prefix\x18\x14 \x01(\v2\x1e.qcommit.v1.WatchPrefixRequestR\vwatchPrefix\x12A\n" +
+	"\flist_changes\x18\x15 \x01(\v2\x1e.qcommit.v1.ListChangesRequestR\vlistChanges\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
 	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\xae\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x129\n" +
 	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\x12!\n" +
-	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xf9\x04\n" +
+	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xbd\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -3271,7 +3525,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\rdelete_prefix\x18\t \x01(\v2 .qcommit.v1.DeletePrefixResponseR\fdeletePrefix\x12)\n" +
 	"\x10withholds_credit\x18\x0f \x01(\bR\x0fwithholdsCredit\x12B\n" +
 	"\fwatch_prefix\x18\f \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\x12#\n" +
-	"\ris_subscribed\x18\r \x01(\bR\fisSubscribed\"\xb1\x02\n" +
+	"\ris_subscribed\x18\r \x01(\bR\fisSubscribed\x12B\n" +
+	"\flist_changes\x18\x0e \x01(\v2\x1f.qcommit.v1.ListChangesResponseR\vlistChanges\"\xb1\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
@@ -3362,7 +3617,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ListOrder)(0),                 // 0: qcommit.v1.ListOrder
 	(ErrorCode)(0),                 // 1: qcommit.v1.ErrorCode
@@ -3379,93 +3634,102 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*WatchPrefixRequest)(nil),     // 12: qcommit.v1.WatchPrefixRequest
 	(*WatchPrefixResponse)(nil),    // 13: qcommit.v1.WatchPrefixResponse
 	(*SessionChange)(nil),          // 14: qcommit.v1.SessionChange
-	(*Push)(nil),                   // 15: qcommit.v1.Push
-	(*StatRequest)(nil),            // 16: qcommit.v1.StatRequest
-	(*StatResponse)(nil),           // 17: qcommit.v1.StatResponse
-	(*ListRequest)(nil),            // 18: qcommit.v1.ListRequest
-	(*SessionSummary)(nil),         // 19: qcommit.v1.SessionSummary
-	(*ListResponse)(nil),           // 20: qcommit.v1.ListResponse
-	(*FlushRequest)(nil),           // 21: qcommit.v1.FlushRequest
-	(*FlushResponse)(nil),          // 22: qcommit.v1.FlushResponse
-	(*ListPartitionRequest)(nil),   // 23: qcommit.v1.ListPartitionRequest
-	(*ListPartitionResponse)(nil),  // 24: qcommit.v1.ListPartitionResponse
-	(*FlushPartitionRequest)(nil),  // 25: qcommit.v1.FlushPartitionRequest
-	(*FlushPartitionResponse)(nil), // 26: qcommit.v1.FlushPartitionResponse
-	(*Request)(nil),                // 27: qcommit.v1.Request
-	(*WriteAge)(nil),               // 28: qcommit.v1.WriteAge
-	(*RequestBatch)(nil),           // 29: qcommit.v1.RequestBatch
-	(*Response)(nil),               // 30: qcommit.v1.Response
-	(*ResponseBatch)(nil),          // 31: qcommit.v1.ResponseBatch
-	(*Hello)(nil),                  // 32: qcommit.v1.Hello
-	(*Error)(nil),                  // 33: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 34: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 35: qcommit.v1.Route
-	(*Routes)(nil),                 // 36: qcommit.v1.Routes
+	(*ListChangesRequest)(nil),     // 15: qcommit.v1.ListChangesRequest
+	(*ChangePosition)(nil),         // 16: qcommit.v1.ChangePosition
+	(*ListChangesResponse)(nil),    // 17: qcommit.v1.ListChangesResponse
+	(*Push)(nil),                   // 18: qcommit.v1.Push
+	(*StatRequest)(nil),            // 19: qcommit.v1.StatRequest
+	(*StatResponse)(nil),           // 20: qcommit.v1.StatResponse
+	(*ListRequest)(nil),            // 21: qcommit.v1.ListRequest
+	(*SessionSummary)(nil),         // 22: qcommit.v1.SessionSummary
+	(*ListResponse)(nil),           // 23: qcommit.v1.ListResponse
+	(*FlushRequest)(nil),           // 24: qcommit.v1.FlushRequest
+	(*FlushResponse)(nil),          // 25: qcommit.v1.FlushResponse
+	(*ListPartitionRequest)(nil),   // 26: qcommit.v1.ListPartitionRequest
+	(*ListPartitionResponse)(nil),  // 27: qcommit.v1.ListPartitionResponse
+	(*FlushPartitionRequest)(nil),  // 28: qcommit.v1.FlushPartitionRequest
+	(*FlushPartitionResponse)(nil), // 29: qcommit.v1.FlushPartitionResponse
+	(*Request)(nil),                // 30: qcommit.v1.Request
+	(*WriteAge)(nil),               // 31: qcommit.v1.WriteAge
+	(*RequestBatch)(nil),           // 32: qcommit.v1.RequestBatch
+	(*Response)(nil),               // 33: qcommit.v1.Response
+	(*ResponseBatch)(nil),          // 34: qcommit.v1.ResponseBatch
+	(*Hello)(nil),                  // 35: qcommit.v1.Hello
+	(*Error)(nil),                  // 36: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 37: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 38: qcommit.v1.Route
+	(*Routes)(nil),                 // 39: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	14, // 0: qcommit.v1.WatchPrefixResponse.changes:type_name -> qcommit.v1.SessionChange
-	11, // 1: qcommit.v1.Push.read:type_name -> qcommit.v1.ReadResponse
-	13, // 2: qcommit.v1.Push.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
-	0,  // 3: qcommit.v1.ListRequest.order:type_name -> qcommit.v1.ListOrder
-	19, // 4: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	0,  // 5: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
-	19, // 6: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	2,  // 7: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
-	4,  // 8: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
-	10, // 9: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
-	16, // 10: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
-	23, // 11: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
-	25, // 12: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
-	28, // 13: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
-	2,  // 14: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
-	10, // 15: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
-	23, // 16: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
-	6,  // 17: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
-	2,  // 18: qcommit.v1.Request.commit_v3:type_name -> qcommit.v1.CommitRequest
-	4,  // 19: qcommit.v1.Request.delete_v2:type_name -> qcommit.v1.DeleteRequest
-	12, // 20: qcommit.v1.Request.watch_prefix:type_name -> qcommit.v1.WatchPrefixRequest
-	27, // 21: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	36, // 22: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
-	3,  // 23: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	5,  // 24: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	11, // 25: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	17, // 26: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	24, // 27: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	26, // 28: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	33, // 29: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	7,  // 30: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
-	13, // 31: qcommit.v1.Response.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
-	30, // 32: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	33, // 33: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	36, // 34: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	35, // 35: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	15, // 36: qcommit.v1.ResponseBatch.pushes:type_name -> qcommit.v1.Push
-	1,  // 37: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	35, // 38: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	35, // 39: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	29, // 40: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	2,  // 41: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	4,  // 42: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	6,  // 43: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
-	10, // 44: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	16, // 45: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	18, // 46: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	21, // 47: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	34, // 48: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	31, // 49: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	3,  // 50: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	5,  // 51: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	7,  // 52: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
-	11, // 53: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	17, // 54: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	20, // 55: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	22, // 56: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	36, // 57: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	49, // [49:58] is the sub-list for method output_type
-	40, // [40:49] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	16, // 1: qcommit.v1.ListChangesRequest.position:type_name -> qcommit.v1.ChangePosition
+	14, // 2: qcommit.v1.ListChangesResponse.changes:type_name -> qcommit.v1.SessionChange
+	16, // 3: qcommit.v1.ListChangesResponse.position:type_name -> qcommit.v1.ChangePosition
+	11, // 4: qcommit.v1.Push.read:type_name -> qcommit.v1.ReadResponse
+	13, // 5: qcommit.v1.Push.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
+	17, // 6: qcommit.v1.Push.list_changes:type_name -> qcommit.v1.ListChangesResponse
+	0,  // 7: qcommit.v1.ListRequest.order:type_name -> qcommit.v1.ListOrder
+	22, // 8: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	0,  // 9: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
+	22, // 10: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	2,  // 11: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
+	4,  // 12: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
+	10, // 13: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
+	19, // 14: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
+	26, // 15: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
+	28, // 16: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
+	31, // 17: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
+	2,  // 18: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
+	10, // 19: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
+	26, // 20: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
+	6,  // 21: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
+	2,  // 22: qcommit.v1.Request.commit_v3:type_name -> qcommit.v1.CommitRequest
+	4,  // 23: qcommit.v1.Request.delete_v2:type_name -> qcommit.v1.DeleteRequest
+	12, // 24: qcommit.v1.Request.watch_prefix:type_name -> qcommit.v1.WatchPrefixRequest
+	15, // 25: qcommit.v1.Request.list_changes:type_name -> qcommit.v1.ListChangesRequest
+	30, // 26: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	39, // 27: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	3,  // 28: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	5,  // 29: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	11, // 30: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	20, // 31: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	27, // 32: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	29, // 33: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	36, // 34: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	7,  // 35: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
+	13, // 36: qcommit.v1.Response.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
+	17, // 37: qcommit.v1.Response.list_changes:type_name -> qcommit.v1.ListChangesResponse
+	33, // 38: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	36, // 39: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	39, // 40: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	38, // 41: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	18, // 42: qcommit.v1.ResponseBatch.pushes:type_name -> qcommit.v1.Push
+	1,  // 43: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	38, // 44: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	38, // 45: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	32, // 46: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	2,  // 47: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	4,  // 48: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	6,  // 49: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
+	10, // 50: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	19, // 51: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	21, // 52: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	24, // 53: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	37, // 54: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	34, // 55: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	3,  // 56: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	5,  // 57: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	7,  // 58: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
+	11, // 59: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	20, // 60: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	23, // 61: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	25, // 62: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	39, // 63: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	55, // [55:64] is the sub-list for method output_type
+	46, // [46:55] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -3477,14 +3741,14 @@ func file_qcommit_v1_sessions_proto_init() {
 	file_qcommit_v1_sessions_proto_msgTypes[2].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[8].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[9].OneofWrappers = []any{}
-	file_qcommit_v1_sessions_proto_msgTypes[15].OneofWrappers = []any{}
+	file_qcommit_v1_sessions_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,13 +24,14 @@ const replicaCount = 3
 // checkRecovery stops the workload, and requires that the cluster repairs itself, serves every
 // session, drains its buffers and erases removed messages.
 func (sim *simulatedCluster) checkRecovery() {
-	sim.isWorkloadRunning = false
+	sim.isWorkloadRunning, sim.isCheckingRecovery = false, true
 	sim.logger.Info("checking the recovery")
 	c := sim.newClient()
 	c.timeout = 3 * time.Second
 	c.readAllSessions()
 	_ = sim.workload.Wait() // the tasks return no errors
 	c.waitForExpirations()
+	sim.isCheckingRecovery = false
 	sim.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
 	sim.recordExport()
 	for _, checked := range sim.sessions {

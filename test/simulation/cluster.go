@@ -125,7 +125,9 @@ type simulatedCluster struct {
 	attempts                []*attempt // by request ID
 	operations              []history.Operation
 	workload                *sched.Group
+	watchers                []watcher
 	isWorkloadRunning       bool
+	isCheckingRecovery      bool
 	responseLossProbability float64
 	lastCommitNumber        int
 	lastMarker              marker
@@ -286,6 +288,7 @@ func (sim *simulatedCluster) startWorkload() {
 	if sim.settings.usesTurns {
 		sim.startWorkloadTask(sim.runTurns)
 	}
+	sim.startWatchers()
 	sim.startWorkloadTask(func() {
 		for sim.isWorkloadRunning {
 			sim.recordExport()

@@ -22,6 +22,7 @@ type Backend interface {
 	Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error)
 	Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error)
 	ListPartition(ctx context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error)
+	ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
 	FlushPartition(ctx context.Context, request *pb.FlushPartitionRequest) (*pb.FlushPartitionResponse, error)
 }
 
@@ -39,6 +40,8 @@ type Submission struct {
 
 // Snapshot is the state of one session, with every write that was acknowledged before the read was submitted. Its
 // receiver must obtain a page or an error from it, even if the read was canceled, because that releases it.
+//
+// With push_credit, a missing session has a page with Version 0, whose KnownVersion is the partition's last version.
 type Snapshot interface {
 	// TryReadPage neither blocks nor takes long. It returns nil if the read is large, has to wait, needs data that is
 	// not in memory, or fails.

@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -10,7 +11,8 @@ import (
 
 // Leaderships holds the hash ranges that a node leads. The event loop writes it, and the request pipeline reads it.
 type Leaderships struct {
-	hasGained sched.Signal
+	hasGained   sched.Signal
+	changeQueue atomic.Pointer[ResultQueue]
 
 	mutex      sync.Mutex // guards lastHashes, whose key is a partition's first hash
 	lastHashes map[uint64]uint64
@@ -32,6 +34,12 @@ func (l *Leaderships) SetLeading(firstHash, lastHash uint64, isLeading bool) {
 	l.lastHashes[firstHash] = lastHash
 	l.hasGained.Notify()
 }
+
+// SetChangeQueue precedes the first request with push_credit. The leaders publish the events of package session there.
+func (l *Leaderships) SetChangeQueue(queue *ResultQueue) { l.changeQueue.Store(queue) }
+
+// GetChangeQueue returns the argument of SetChangeQueue.
+func (l *Leaderships) GetChangeQueue() *ResultQueue { return l.changeQueue.Load() }
 
 // IsLeading reports whether the node leads the partition that contains hash.
 func (l *Leaderships) IsLeading(hash uint64) bool {

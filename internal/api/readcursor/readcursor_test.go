@@ -17,6 +17,7 @@ func TestCursorFormat(t *testing.T) {
 	for _, cursor := range []string{
 		"12", exampleCursor + "x", " " + exampleCursor, "w2-d24ec4f1a98c6e5b-7-12", "w1-d24ec4f1a98c6e5b-0-12",
 		"w1-d24ec4f1a98c6e5b-7", "w1-d24ec4f1a98c6e5b-7--1", "w1-0000000000000001-7-12",
+		exampleCursor + "-v", exampleCursor + "-v0", exampleCursor + "-v6", "w1-d24ec4f1a98c6e5b-0-0-v3",
 	} {
 		position := Position{Request: &pb.ReadRequest{SessionId: "a"}}
 		if err := position.ApplyCursor(cursor); err.GetCode() != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
@@ -42,7 +43,7 @@ func TestOnlyTheSameHistoryContinuesACursor(t *testing.T) {
 		if err := position.ApplyCursor(exampleCursor); err != nil {
 			t.Fatal(err)
 		}
-		if err := position.AdvanceWatch(test.page, test.readError, 0); !errors.Is(err, test.expected) {
+		if err := position.Advance(test.page, test.readError); !errors.Is(err, test.expected) {
 			t.Errorf("%s: error = %v; expected %v", name, err, test.expected)
 		}
 	}
@@ -52,15 +53,15 @@ func TestMissingSessionContinuesOnlyAtIndexZero(t *testing.T) {
 	for firstIndex, expected := range []error{nil, ErrHistoryChanged} {
 		waiting := Position{Request: &pb.ReadRequest{SessionId: "a", LastCount: new(uint64(1))}}
 		resumed := Position{Request: waiting.Request.CloneVT()}
-		if err := waiting.AdvanceWatch(nil, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_FOUND}, 0); err != nil {
+		if _, err := waiting.AdvanceWatch(new(pb.ReadResponse)); err != nil {
 			t.Fatal(err)
 		}
 		if err := resumed.ApplyCursor("w1-d24ec4f1a98c6e5b-0-0"); err != nil {
 			t.Error(err)
 		}
 		for _, position := range []Position{waiting, resumed} {
-			page := &pb.ReadResponse{RewriteVersion: 7, FirstIndex: uint64(firstIndex)}
-			if err := position.AdvanceWatch(page, nil, 0); !errors.Is(err, expected) {
+			page := &pb.ReadResponse{Version: 7, RewriteVersion: 7, FirstIndex: uint64(firstIndex)}
+			if _, err := position.AdvanceWatch(page); !errors.Is(err, expected) {
 				t.Errorf("first_index %d: error = %v; expected %v", firstIndex, err, expected)
 			}
 		}

@@ -28,6 +28,8 @@ type Cluster struct {
 	Addresses []string
 	nodes     []*node
 
+	// pushMutex keeps the pushes in order, and is acquired first.
+	pushMutex sync.Mutex
 	// mutex guards the fields below.
 	mutex          sync.Mutex
 	identity       Identity
@@ -43,6 +45,7 @@ type Cluster struct {
 // Start starts a cluster with equal partitions, led by the nodes in turn, until the end of the test.
 func Start(t testing.TB, partitionCount int) *Cluster {
 	c := &Cluster{state: state{sessions: map[string]*session{}, results: map[[16]byte]result{}}}
+	c.state.deleteVersions = map[string]uint64{}
 	c.identity = Identity{ClusterID: 1, OriginID: 1}
 	for index := range NodeCount {
 		listener := listenOnReservedPort(t)
@@ -120,6 +123,7 @@ func (c *Cluster) answerWatches() {
 			connection.answerWatches()
 		}
 	}
+	c.sendPushes()
 }
 
 func (c *Cluster) update(change func()) {

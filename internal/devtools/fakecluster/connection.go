@@ -17,13 +17,16 @@ type connection struct {
 	sendMutex sync.Mutex
 
 	// The cluster's mutex guards the fields below.
-	isDropped    bool
-	watches      []*pb.Route
-	heldRequests []*pb.Request
+	isDropped     bool
+	watches       []*pb.Route
+	heldRequests  []*pb.Request
+	subscriptions []*subscription
+	canceledIDs   []uint64
 }
 
 func (c *connection) serve() {
 	defer c.socket.Close()
+	defer c.node.cluster.update(func() { c.subscriptions = nil })
 	var hello pb.Hello
 	if framing.ReadMagic(c.socket) != nil || framing.ReadMessage(c.socket, framing.MaxHelloSize, &hello) != nil {
 		return
@@ -55,6 +58,10 @@ func (c *connection) recordBatch(batch *pb.RequestBatch) bool {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	c.watches = append(c.watches, batch.WatchedRoutes.GetRoutes()...)
+	c.canceledIDs = append(c.canceledIDs, batch.CanceledIds...)
+	c.subscriptions = slices.DeleteFunc(c.subscriptions, func(s *subscription) bool {
+		return slices.Contains(batch.CanceledIds, s.request.Id)
+	})
 	isPing := len(batch.Requests) == 0 && batch.WatchedRoutes == nil
 	cluster.traffic.addBatch(c.node.index, batch, isPing)
 	switch {
@@ -88,6 +95,7 @@ func (c *connection) answerRequests(requests []*pb.Request) {
 		}
 	}
 	c.sendBatch(reply)
+	c.addSubscriptions(requests, reply.Responses)
 }
 
 func (c *connection) answerWatches() {

@@ -110,7 +110,7 @@ func (n *node) execute(request *pb.Request) *pb.Response {
 	defer c.mutex.Unlock()
 	route := n.getRoutesLocked().FindRoute(hash)
 	var response *pb.Response
-	if route.LeaderAddress == c.Addresses[n.index] {
+	if route.LeaderAddress == c.Addresses[n.index] || request.WatchPrefix != nil {
 		response = c.state.execute(request, sessionID, route)
 	} else {
 		response = &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Route: route.CloneVT()}}

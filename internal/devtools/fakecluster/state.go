@@ -22,12 +22,18 @@ type state struct {
 	lastVersion uint64
 	sessions    map[string]*session
 	results     map[[16]byte]result
+	// deleteVersions has the sessions that do not exist any more.
+	deleteVersions       map[string]uint64
+	ignoresSubscriptions bool
 }
 
 type session struct {
 	version, rewriteVersion, firstIndex uint64
 	// messages includes the trimmed ones.
-	messages   [][]byte
+	messages [][]byte
+	// versions has the version of each message.
+	versions   []uint64
+	metadata   string
 	extensions format.ExtensionValues
 }
 
@@ -49,12 +55,12 @@ func (s *state) execute(request *pb.Request, sessionID string, route *pb.Route) 
 		return &pb.Response{ListPartition: s.listSessions(request.ListPartition, route)}
 	case request.FlushPartition != nil:
 		return &pb.Response{FlushPartition: &pb.FlushPartitionResponse{LastHash: route.LastHash}}
-	case current == nil:
-		return &pb.Response{
-			Error: pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "session %q does not exist", sessionID),
-		}
+	case request.WatchPrefix != nil:
+		return s.listChanges(request.WatchPrefix)
 	case request.Read != nil:
-		return &pb.Response{Read: current.readPage(request.Read)}
+		return s.readSession(request.Read)
+	case current == nil:
+		return newNotFoundResponse(sessionID)
 	default:
 		return &pb.Response{
 			Stat: &pb.StatResponse{
@@ -64,6 +70,10 @@ func (s *state) execute(request *pb.Request, sessionID string, route *pb.Route) 
 			},
 		}
 	}
+}
+
+func newNotFoundResponse(sessionID string) *pb.Response {
+	return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "session %q does not exist", sessionID)}
 }
 
 func (s *state) hasAcceptedPredecessors(sessionID string, commitIDs []string) bool {
@@ -96,11 +106,15 @@ func (s *state) executeWrite(write backend.Write, err *pb.Error) *pb.Response {
 	}
 	response := &pb.Response{}
 	if write.IsDelete {
-		delete(s.sessions, write.SessionID)
+		if delete(s.sessions, write.SessionID); exists {
+			s.lastVersion++
+			s.deleteVersions[write.SessionID] = s.lastVersion
+		}
 		response.Delete = &pb.DeleteResponse{Deleted: exists}
 	} else {
 		s.lastVersion++
 		s.sessions[write.SessionID] = current
+		delete(s.deleteVersions, write.SessionID)
 		response.Commit = current.applyCommit(write, s.lastVersion)
 	}
 	if write.HasCommitID {
@@ -123,6 +137,10 @@ func (s *session) applyCommit(write backend.Write, version uint64) *pb.CommitRes
 	messages, _ := payload.Decode(write.Payload) // PrepareCommit has validated it.
 	firstIndex := uint64(len(s.messages))
 	s.version, s.messages = version, append(s.messages, messages...)
+	s.versions = append(s.versions[:firstIndex], slices.Repeat([]uint64{version}, len(messages))...)
+	if write.Metadata != nil {
+		s.metadata = *write.Metadata
+	}
 	response := &pb.CommitResponse{Version: version, FirstIndex: firstIndex, NextIndex: uint64(len(s.messages))}
 	if write.Extensions.AcquiresWriter {
 		response.WriterEpoch = EpochBase + version
@@ -137,15 +155,27 @@ func (s *session) readPage(request *pb.ReadRequest) *pb.ReadResponse {
 	if request.LastCount != nil {
 		first = end - min(*request.LastCount, end)
 	}
+	isTruncated := request.WithTruncations && request.KnownVersion != 0 && request.KnownVersion < s.rewriteVersion
+	if isTruncated {
+		knownCount, _ := slices.BinarySearch(s.versions, request.KnownVersion+1)
+		first = min(first, uint64(knownCount))
+	}
 	first = max(first, s.firstIndex)
 	next := min(end, first+PageMessageCount)
 	if request.Limit > 0 {
 		next = min(next, first+request.Limit)
 	}
-	return &pb.ReadResponse{
+	page := &pb.ReadResponse{
 		Messages: s.messages[first:next], FirstIndex: first, NextIndex: next, Version: s.version,
-		RewriteVersion: s.rewriteVersion, HasMore: next < end, Closed: s.extensions.IsClosed,
+		RewriteVersion: s.rewriteVersion, HasMore: next < end, Closed: s.extensions.IsClosed, Truncated: isTruncated,
 	}
+	if request.WithTruncations {
+		page.KnownVersion = s.version
+	}
+	if request.WithMetadata {
+		page.Metadata = append([]byte{}, s.metadata...)
+	}
+	return page
 }
 
 func (s *state) listSessions(request *pb.ListPartitionRequest, route *pb.Route) *pb.ListPartitionResponse {

@@ -3,6 +3,7 @@
 package capacity
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	// SpoolCapacity bounds the declared sizes of all bodies in spool files, in bytes.
 	SpoolCapacity = 2 << 30
 
+	// Subscriptions get up to maxSubscriptionMemory bytes, and at most a third of Options.MemoryLimit.
+	maxSubscriptionMemory = 1 << 30
+
 	// A token's lists scan one partition at a time on each coresPerList cores.
 	coresPerList = 4
 	// clusterListFactor is the number of lists of all partitions that run at once, for each scan that may.
@@ -44,6 +48,8 @@ type Options struct {
 	MaxEventStreamCount int
 	// Divisor, unless 0, divides the capacity and the queue for execution. A simulation scales its load by it.
 	Divisor int
+	// MemoryLimit, unless 0, is the memory that the node may use, in bytes.
+	MemoryLimit int
 }
 
 // Hop has the pools for one hop of a request. A forwarded request holds capacity on this node while it waits for
@@ -61,7 +67,7 @@ type Limiter struct {
 	// PrefixDeletes is separate from Hop.Lists, because its requests wait for writes while they hold it.
 	PrefixDeletes *Pool
 	// No request waits for these pools.
-	EventStreams, ControlCalls, SessionCalls, UnreadInput, Spool *Pool
+	EventStreams, Subscriptions, ControlCalls, SessionCalls, UnreadInput, Spool *Pool
 
 	options        Options
 	pools          []*Pool
@@ -75,6 +81,8 @@ func NewLimiter(options Options) *Limiter {
 	l.Entry, l.Gateway, l.Leader = l.addHop(clusterListFactor*listCount), l.addHop(listCount), l.addHop(listCount)
 	l.PrefixDeletes = l.addPool("prefix deletes", 8, MaxQueueSize)
 	l.EventStreams = l.addPool("event streams", options.MaxEventStreamCount, 0)
+	l.Subscriptions = l.addPool("subscriptions",
+		min(maxSubscriptionMemory, cmp.Or(options.MemoryLimit/3, maxSubscriptionMemory)), 0)
 	l.ControlCalls = l.addPool("admin, health and reflection calls", 128<<20, 0)
 	l.SessionCalls = l.addPool("gRPC calls", CallCapacity, 0)
 	l.UnreadInput = l.addPool("unread input of gRPC streams", UnreadInputCapacity, 0)

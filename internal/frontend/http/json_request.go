@@ -46,7 +46,8 @@ var requestDecoders = map[string]requestDecoder{
 			jsonField{"from_index", &request.FromIndex}, jsonField{"last_count", &request.LastCount},
 			jsonField{"limit", &request.Limit},
 			jsonField{"after_version", &request.AfterVersion}, jsonField{"wait_ms", &request.WaitMs},
-			jsonField{"with_commit_times", &request.WithCommitTimes})
+			jsonField{"with_commit_times", &request.WithCommitTimes},
+			jsonField{"with_metadata", &request.WithMetadata})
 		return request, encoding, err
 	},
 	"stat": func(body []byte) (backend.Message, messageEncoding, error) {

@@ -77,11 +77,23 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		if err != nil {
 			return nil, err
 		}
-		body = fmt.Appendf(body, `,"first_index":%d,"next_index":%d,"version":%d,"has_more":%t,"rewrite_version":%d`,
-			response.FirstIndex, response.NextIndex, response.Version, response.HasMore, response.RewriteVersion)
-		body = appendCommitTimes(appendNonzeroMember(body, "closed", response.Closed), response.CommitTimes)
+		body = appendPageFields(body, response)
 	}
 	return append(body, "}\n"...), nil
+}
+
+// appendPageFields runs for each event of a watch, so it avoids package fmt for the usual fields.
+func appendPageFields(body []byte, page *pb.ReadResponse) []byte {
+	body = strconv.AppendUint(append(body, `,"first_index":`...), page.FirstIndex, 10)
+	body = strconv.AppendUint(append(body, `,"next_index":`...), page.NextIndex, 10)
+	body = strconv.AppendUint(append(body, `,"version":`...), page.Version, 10)
+	body = strconv.AppendBool(append(body, `,"has_more":`...), page.HasMore)
+	body = strconv.AppendUint(append(body, `,"rewrite_version":`...), page.RewriteVersion, 10)
+	body = appendNonzeroMember(appendNonzeroMember(body, "closed", page.Closed), "truncated", page.Truncated)
+	if page.Metadata != nil && len(page.Metadata) == 0 {
+		body = append(body, `,"metadata":null`...)
+	}
+	return appendCommitTimes(messagetext.AppendMetadataMember(body, page.Metadata), page.CommitTimes)
 }
 
 func appendCommitTimes(body []byte, commitTimes []int64) []byte {

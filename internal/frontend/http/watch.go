@@ -12,8 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
-	"github.com/qcommit/qcommit/internal/frontend/report"
-	"github.com/qcommit/qcommit/internal/platform/bulk"
+	"github.com/qcommit/qcommit/internal/frontend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -22,23 +21,21 @@ import (
 // It has no blank line, at which some libraries would deliver an event without data.
 const heartbeatComment = ":\n"
 
-// maxEventMessagesSize bounds the encoded messages of an event that has more than one. With the other fields, its line
-// stays below 64 KiB, the default limit of Go's bufio.Scanner.
-const maxEventMessagesSize = 63 << 10
+var (
+	errClientDisconnected = errors.New("the client has disconnected or stalled")
+	errSessionClosed      = errors.New("the session is closed")
+)
 
-var errClientDisconnected = errors.New("the client has disconnected or stalled")
-
-// eventStream is one GET /v1/watch: a series of ordinary reads and long polls, sent as server-sent events. It reads
-// the next page only after the previous one is written, so nothing is queued for a slow client.
+// eventStream is one GET /v1/watch, whose pages are sent as server-sent events.
 type eventStream struct {
 	watchQuery
 	server  *Server
 	writer  http.ResponseWriter
 	request *http.Request
-	// principal is nil until the first successful authentication.
-	principal   *security.Principal
-	hasSentPage bool
-	heartbeats  *time.Ticker
+	// principal is nil until the first successful authentication, which holds until authenticationEnd.
+	principal         *security.Principal
+	authenticationEnd time.Time
+	lastSendTime      time.Time
 }
 
 // serveWatch answers only an invalid or denied request with an HTTP error. Every other failure is an event, because
@@ -63,148 +60,68 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request, _
 	return nil
 }
 
-// authorizeCaller checks the ticket or the token against the current credentials.
+// authorizeCaller checks the ticket or the token against the current credentials. It precedes every event, so it checks
+// the signature of a ticket only once per heartbeat.
 func (e *eventStream) authorizeCaller() (denial *pb.Error) {
-	config, sessionID := e.server.pipeline.Options.Security, e.position.Request.SessionId
+	config, now := e.server.pipeline.Options.Security, time.Now()
 	var principal *security.Principal
-	if e.ticket != "" {
-		principal, denial = config.AuthenticateWatchTicket(e.ticket, sessionID)
-	} else {
+	switch {
+	case now.Before(e.authenticationEnd):
+		principal, denial = config.Reauthenticate(e.principal)
+	case e.ticket != "":
+		principal, denial = config.AuthenticateWatchTicket(e.ticket, e.position.Request.SessionId)
+		e.authenticationEnd = now.Add(min(e.getHeartbeatInterval(), security.GetTicketExpiry(e.ticket).Sub(now)))
+	default:
 		principal, denial = config.Authenticate(security.ParseCredential(e.request.Header.Get("Authorization"), nil))
+		e.authenticationEnd = now.Add(e.getHeartbeatInterval())
 	}
 	if denial != nil {
+		e.authenticationEnd = time.Time{}
 		return denial
 	}
 	e.principal = principal
-	return authorizeWatch(principal, sessionID)
+	return e.authorize(principal)
+}
+
+func (e *eventStream) getHeartbeatInterval() time.Duration {
+	return e.server.pipeline.Options.StallTimeout / 2
+}
+
+// getHeartbeatDelay returns the time until a heartbeat is due.
+func (e *eventStream) getHeartbeatDelay() time.Duration {
+	return max(0, e.getHeartbeatInterval()-time.Since(e.lastSendTime))
 }
 
 // sendPages returns the reason why the stream ends.
 func (e *eventStream) sendPages() error {
 	// The connection of a stream is never idle and so never replaced. Without this bound, the holder of one ticket
 	// could occupy every HTTP connection of the node.
-	streams, key := e.server.pipeline.Limiter.EventStreams, admission.Key{
-		Token: e.principal.Name, Group: e.position.Request.SessionId,
-	}
-	stream, isAdmitted := streams.TryAcquire(key, 1)
+	_, target := e.getTarget()
+	streams := e.server.pipeline.Limiter.EventStreams
+	stream, isAdmitted := streams.TryAcquire(admission.Key{Token: e.principal.Name, Group: target}, 1)
 	if !isAdmitted {
 		return streams.Refusal
 	}
 	defer stream.Release()
-	e.heartbeats = time.NewTicker(e.server.pipeline.Options.StallTimeout / 2)
-	defer e.heartbeats.Stop()
-	err := e.sendText([]byte(heartbeatComment))
-	for err == nil {
-		err = e.sendNextPage()
+	if err := e.sendText([]byte(heartbeatComment)); err != nil {
+		return err
 	}
-	return err
-}
-
-func (e *eventStream) sendNextPage() error {
 	ctx, cancel := context.WithCancel(e.request.Context())
 	defer cancel()
-	call := e.server.pipeline.StartCall(report.ProtocolHTTP, getConnection(ctx), e.principal)
-	defer call.Close()
-	stopHeartbeats := e.startHeartbeats(cancel)
-	response, readError := call.Execute(ctx, e.position.Request.CloneVT())
-	if err := stopHeartbeats(); err != nil {
-		return err
-	}
-	if ctx.Err() != nil {
-		return errClientDisconnected
-	}
-	if denial := e.authorizeCaller(); denial != nil {
-		return denial
-	}
-	page, _ := response.(*pb.ReadResponse)
-	if err := e.position.AdvanceWatch(page, readError, e.server.pipeline.Options.StallTimeout/2); err != nil {
-		return err
-	}
-	// The first page is sent even without messages, and for a missing session. Otherwise a client with last_count
-	// would have no cursor, and would skip what is committed while it reconnects.
-	if page == nil {
-		page = new(pb.ReadResponse)
-	}
-	if len(page.Messages) == 0 && e.hasSentPage {
-		return nil
-	}
-	e.hasSentPage = true
-	buffer := grpcwire.BufferPool.Get(estimateJSONSize(page))
-	defer grpcwire.BufferPool.Put(buffer)
-	events := (*buffer)[:0]
+	defer context.AfterFunc(e.server.pipeline.GetDrainContext(), cancel)()
 	var err error
-	bulk.RunIfLarge(len(*buffer), func() {
-		for rest := page; rest != nil && err == nil; {
-			var part *pb.ReadResponse
-			part, rest = cutPage(rest, e.encoding)
-			cursor := readcursor.FormatCursor(e.position.Request.SessionId, part)
-			events, err = appendPageEvent(events, cursor, part, e.encoding)
-		}
-	})
-	if err != nil {
-		return err
+	if e.prefix != nil {
+		err = e.sendPrefixPages(ctx)
+	} else {
+		err = e.sendSessionPages(ctx)
 	}
-	output := &getConnection(ctx).Output
-	output.StartTransfer()
-	defer output.EndTransfer()
-	return e.sendText(events)
-}
-
-// cutPage returns the part of page that fits into one event, and the remainder or nil.
-func cutPage(page *pb.ReadResponse, encoding messageEncoding) (part, rest *pb.ReadResponse) {
-	size := 0
-	for index, message := range page.Messages {
-		if encoding == encodingBase64 {
-			size += base64.StdEncoding.EncodedLen(len(message)) + len(`"",`)
-		} else {
-			size += len(message) + len(",")
-		}
-		if len(page.CommitTimes) > 0 {
-			size += len(`"2006-01-02T15:04:05.000000Z",`)
-		}
-		if size > maxEventMessagesSize && index > 0 {
-			return slicePage(page, 0, index), slicePage(page, index, len(page.Messages))
-		}
+	switch {
+	case e.request.Context().Err() != nil:
+		return errClientDisconnected
+	case ctx.Err() != nil:
+		return frontend.ErrDraining
 	}
-	return page, nil
-}
-
-// slicePage returns the page with page.Messages[start:end].
-func slicePage(page *pb.ReadResponse, start, end int) *pb.ReadResponse {
-	part := &pb.ReadResponse{
-		Messages: page.Messages[start:end], HasMore: page.HasMore || end < len(page.Messages),
-		FirstIndex: page.FirstIndex + uint64(start), NextIndex: page.FirstIndex + uint64(end),
-		Version: page.Version, RewriteVersion: page.RewriteVersion, ClusterId: page.ClusterId,
-	}
-	if len(page.CommitTimes) > 0 {
-		part.CommitTimes = page.CommitTimes[start:end]
-	}
-	return part
-}
-
-// startHeartbeats checks the credentials and sends comments during a read, which without a quorum outlasts its
-// wait_ms. After a failure it calls cancelRead, and stop returns that failure.
-func (e *eventStream) startHeartbeats(cancelRead func()) (stop func() error) {
-	stopped, result := make(chan struct{}), make(chan error, 1)
-	go func() {
-		defer close(result)
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-e.heartbeats.C:
-			}
-			if err := e.sendHeartbeat(); err != nil {
-				result <- err
-				cancelRead()
-				return
-			}
-		}
-	}()
-	return func() error {
-		close(stopped)
-		return <-result
-	}
+	return err
 }
 
 func (e *eventStream) sendHeartbeat() error {
@@ -214,21 +131,23 @@ func (e *eventStream) sendHeartbeat() error {
 	return e.sendText([]byte(heartbeatComment))
 }
 
-func appendPageEvent(event []byte, cursor string, page *pb.ReadResponse, encoding messageEncoding) ([]byte, error) {
-	event = fmt.Appendf(event, "id: %s\ndata: ", cursor)
-	dataOffset := len(event)
-	event, err := appendResponse(event, page, encoding)
-	if err != nil {
-		return nil, err
+// sendEvents checks the caller's rights after the content of events has been committed.
+func (e *eventStream) sendEvents(events []byte) error {
+	if denial := e.authorizeCaller(); denial != nil {
+		return denial
 	}
-	// A line break in a message would end the field. In valid JSON it can only be whitespace between tokens.
-	data := event[dataOffset : len(event)-len("\n")]
-	for index, character := range data {
-		if character == '\n' || character == '\r' {
-			data[index] = ' '
-		}
-	}
-	return append(event, '\n'), nil
+	output := &getConnection(e.request.Context()).Output
+	output.StartTransfer()
+	defer output.EndTransfer()
+	return e.sendText(events)
+}
+
+// appendProtobufData completes an event.
+func appendProtobufData(event []byte, page backend.Message) []byte {
+	buffer := grpcwire.BufferPool.Get(page.SizeVT())
+	defer grpcwire.BufferPool.Put(buffer)
+	_, _ = page.MarshalToSizedBufferVT(*buffer) // It fails only for a buffer that is too small.
+	return append(base64.StdEncoding.AppendEncode(event, *buffer), "\n\n"...)
 }
 
 // sendFinalEvent sends no ID, so a client that reconnects continues after its last page.
@@ -237,6 +156,8 @@ func (e *eventStream) sendFinalEvent(cause error) {
 	switch {
 	case errors.Is(cause, errClientDisconnected):
 		return
+	case errors.Is(cause, errSessionClosed):
+		event = []byte("event: closed\ndata: {}\n\n")
 	case errors.Is(cause, readcursor.ErrHistoryChanged):
 		event = fmt.Appendf(nil, "event: history_changed\ndata: {\"message\":%s}\n\n", quoteJSON(cause.Error()))
 	default:
@@ -247,6 +168,7 @@ func (e *eventStream) sendFinalEvent(cause error) {
 }
 
 func (e *eventStream) sendText(text []byte) error {
+	e.lastSendTime = time.Now()
 	if err := e.server.writeChunks(e.writer, text); err != nil {
 		return errClientDisconnected
 	}

@@ -196,6 +196,10 @@ func (b *memoryBackend) FlushPartition(context.Context, *pb.FlushPartitionReques
 	return &pb.FlushPartitionResponse{LastHash: math.MaxUint64}, nil
 }
 
+func (*memoryBackend) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	return nil, backend.NewInvalidArgumentError("the backend keeps no changes")
+}
+
 // These values are part of the documented behavior.
 const (
 	retryAfterMs, earlyRetryAfterMs = 1000, 2000

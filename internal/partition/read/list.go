@@ -28,10 +28,10 @@ const (
 
 // listView is a snapshot of all session heads of a partition.
 type listView struct {
-	tree        *tree.Tree
-	spilled     spillindex.Index
-	lastHash    uint64
-	nextVersion uint64
+	tree                        *tree.Tree
+	spilled                     spillindex.Index
+	lastHash                    uint64
+	nextVersion, historyVersion uint64
 	// memtables is oldest first. Only their heads may be read.
 	memtables []*session.Memtable
 }
@@ -40,10 +40,26 @@ type listView struct {
 func (r *Reader) ListPartition(
 	ctx context.Context, request *pb.ListPartitionRequest,
 ) (*pb.ListPartitionResponse, error) {
+	listSessions := func(view *listView) (*pb.ListPartitionResponse, error) {
+		response, err := view.listSessions(request)
+		if err == nil {
+			hideUncertainMetadata(view.tree.Manifest(), response.Sessions)
+			response.NextVersion = view.nextVersion
+		}
+		return response, err
+	}
+	return scanPartition(ctx, r, request.FirstHash, (*Replica).acquireListView, listSessions)
+}
+
+// scanPartition runs acquireView on the leader of hash, and scan on the calling task.
+func scanPartition[Response any](
+	ctx context.Context, r *Reader, hash uint64, acquireView func(*Replica) (listView, error),
+	scan func(*listView) (*Response, error),
+) (*Response, error) {
 	// The barrier takes a round of replication and no processor, so it precedes the wait for the node's few scans.
 	// The snapshot follows that wait, so that a waiting list holds no memory.
 	getGroup := func(leader *Replica) (*replication.Group, error) { return leader.State.Group, nil }
-	confirmedGroup, err := QueryLeader(r, request.FirstHash, nil, getGroup)
+	confirmedGroup, err := QueryLeader(r, hash, nil, getGroup)
 	if err != nil {
 		return nil, err
 	}
@@ -51,16 +67,12 @@ func (r *Reader) ListPartition(
 		return nil, err
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		view, err := QueryLeader(r, request.FirstHash, confirmedGroup, (*Replica).acquireListView)
+		view, err := QueryLeader(r, hash, confirmedGroup, acquireView)
 		if err != nil {
 			return nil, err
 		}
-		response, err := view.listSessions(request)
-		hideUncertainMetadata(view.tree.Manifest(), response.GetSessions())
+		response, err := scan(&view)
 		view.tree.Release()
-		if err == nil {
-			response.NextVersion = view.nextVersion
-		}
 		if err == nil || errors.Is(err, errPrefixTooLarge) {
 			return response, err
 		}
@@ -73,7 +85,7 @@ func (r *Reader) ListPartition(
 func (r *Replica) acquireListView() (listView, error) {
 	state := r.State
 	view := listView{tree: state.Tree, spilled: state.Spilled.Index, lastHash: state.Manifest.LastHash}
-	view.nextVersion = max(state.LastVersion, state.Manifest.HistoryVersion) + 1
+	view.nextVersion, view.historyVersion = r.GetNextVersion(), state.Manifest.HistoryVersion
 	view.memtables = slices.Clone(state.Memtables)
 	view.memtables[len(view.memtables)-1] = state.GetActiveMemtable().CopyHeads()
 	state.Tree.Retain()

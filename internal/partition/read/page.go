@@ -93,6 +93,16 @@ func (p *page) getCommitTimes(low, high uint64) []int64 {
 }
 
 func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if v.head.IsDeleted {
+		return &pb.ReadResponse{KnownVersion: v.head.Version}, nil
+	}
+	truncationIndex, isTruncated, err := v.findTruncation(ctx, request)
+	if err != nil {
+		return nil, err
+	} else if isTruncated {
+		request = request.CloneVT()
+		request.FromIndex = &truncationIndex
+	}
 	low, high := getRequestedRange(request, v.head)
 	collected, err := v.collectCommits(ctx, request.SessionId, low, high)
 	if err != nil {
@@ -110,6 +120,16 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 	response := &pb.ReadResponse{
 		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex, Closed: v.head.Extensions.IsClosed(),
 		Version: v.head.Version, RewriteVersion: max(v.head.RewriteVersion, v.manifest.HistoryVersion),
+		Truncated: isTruncated,
+	}
+	if request.WithTruncations {
+		response.KnownVersion = max(response.Version, response.RewriteVersion)
+	}
+	if request.WithMetadata {
+		response.Metadata = []byte{}
+		if !format.IsUncertainVersion(v.manifest, v.head.Version) {
+			response.Metadata = append(response.Metadata, v.head.Metadata...)
+		}
 	}
 	if request.WithCommitTimes {
 		response.CommitTimes = collected.getCommitTimes(low, high)

@@ -21,6 +21,8 @@ var errStopping = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is 
 type Replica struct {
 	State   *replica.State
 	watches watchTable
+	// HasSubscribers is set by the snapshot of a request with push_credit. The state machine resets it.
+	HasSubscribers bool
 }
 
 // Shard is what a Reader uses of its event loop.

@@ -23,6 +23,7 @@ import (
 // sessionView is the state of one session at one time. A view with a watch has nothing else, and one with a page miss
 // has no head. Its owner waits for its watch, or releases its tree.
 type sessionView struct {
+	// head is deleted only for a subscription, and then has the partition's last version.
 	head      format.Head
 	isFlushed bool
 	// chains is newest first.
@@ -46,11 +47,15 @@ func (v *sessionView) isTaken() bool { return v.tree != nil || v.watch != nil }
 func (r *Replica) takeView(request *pb.ReadRequest, pages tree.Pages, mayWait bool) (sessionView, error) {
 	state, key := r.State, session.NewKey(request.SessionId)
 	head, err := state.GetHead(request.SessionId, key, pages)
+	r.HasSubscribers = r.HasSubscribers || request.PushCredit > 0
 	miss, isMiss := errors.AsType[*tree.PageMissError](err)
 	switch {
 	case isMiss:
 	case err != nil:
 		return sessionView{}, NewIndexError(err)
+	case request.PushCredit > 0 && session.GetLiveVersion(head) == 0:
+		head = format.Head{IsDeleted: true, Version: r.GetNextVersion() - 1}
+	case request.PushCredit > 0:
 	case mayWait && request.AfterVersion != nil && session.GetLiveVersion(head) == *request.AfterVersion:
 		return sessionView{watch: r.addWatch(request.SessionId)}, nil
 	case session.GetLiveVersion(head) == 0:

@@ -40,6 +40,9 @@ const (
 	// at once.
 	RouteWatchInterval = time.Second
 
+	// SubscriberCheckInterval bounds how long the idle subscriptions of a revoked token last. They get no push.
+	SubscriberCheckInterval = 2 * time.Second
+
 	// A watch ticket is part of a URL, which proxies log, and cannot be revoked without its token. So it expires soon.
 	DefaultTicketLifetime = 5 * time.Minute
 	MaxTicketLifetime     = time.Hour

@@ -30,6 +30,11 @@ const (
 	// WatchRedialDelay is the time between the failure of a connection and the next one that no call needs.
 	WatchRedialDelay = time.Second
 
+	// WatchPoll is the duration of a watch's long poll at a node that has no subscriptions.
+	WatchPoll = 20 * time.Second
+	// PrefixProgressInterval is the least time before a page of a prefix watch that only advances the cursor.
+	PrefixProgressInterval = 10 * time.Second
+
 	// MapRefreshDelay is how long a partition fails before the partition map is fetched again, at intervals that
 	// grow from MinMapRefreshInterval to MaxMapRefreshInterval.
 	MapRefreshDelay       = 500 * time.Millisecond

@@ -85,6 +85,9 @@ func clipByteFields(response *pb.Response) {
 			values[index] = slices.Clip(value)
 		}
 	}
+	if response.Read != nil {
+		response.Read.Metadata = slices.Clip(response.Read.Metadata)
+	}
 	if response.Stat != nil {
 		response.Stat.Metadata = slices.Clip(response.Stat.Metadata)
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -62,17 +61,6 @@ func (s *feedScan) writeChanges(ctx context.Context) error {
 	return s.scanSessions(ctx, passedID)
 }
 
-// countReceivedRuns returns the number of oldest runs that are known to have no version above version. Only the start
-// of a later run's interval shows that, because a merge with a run without versions can leave LastVersion too low.
-func countReceivedRuns(runs []*formatpb.Run, version uint64) int {
-	for index, run := range slices.Backward(runs) {
-		if run.CompleteAfterVersion <= version && run.CompleteAfterVersion < run.LastVersion {
-			return index
-		}
-	}
-	return 0
-}
-
 // scanSessions omits the sessions after lastID, unless that is empty.
 func (s *feedScan) scanSessions(ctx context.Context, lastID string) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -105,7 +93,7 @@ func (s *feedScan) advancePositionLocked(lastID string) {
 
 func (s *feedScan) queueSessions(ctx context.Context, lastID string) error {
 	version, prefix := s.position.Version, s.Cursor.Prefix
-	receivedRunCount, skippedRunCount := countReceivedRuns(s.manifest.Runs, version), 0
+	receivedRunCount, skippedRunCount := format.CountRunsUpTo(s.manifest.Runs, version), 0
 	if !s.comparesIDs {
 		skippedRunCount = receivedRunCount
 	}

@@ -13,7 +13,7 @@ func TestRunWithoutVersionsDoesNotHideEarlierRuns(t *testing.T) {
 		{LastVersion: 5}, {CompleteAfterVersion: 5, LastVersion: 9}, {CompleteAfterVersion: 5, LastVersion: 5},
 	}
 	for version, expected := range map[uint64]int{4: 0, 5: 1, 8: 1, 9: 1} {
-		if actual := countReceivedRuns(runs, version); actual != expected {
+		if actual := format.CountRunsUpTo(runs, version); actual != expected {
 			t.Errorf("version %d: %d received runs; expected %d", version, actual, expected)
 		}
 	}

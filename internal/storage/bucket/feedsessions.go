@@ -31,7 +31,7 @@ func (s *feedScan) addChangedSessions(ctx context.Context) error {
 	if version == s.manifest.LastVersion {
 		return nil
 	}
-	newRuns := s.manifest.Runs[countReceivedRuns(s.manifest.Runs, version):]
+	newRuns := s.manifest.Runs[format.CountRunsUpTo(s.manifest.Runs, version):]
 	runs, _, err := openRemoteRuns(ctx, s.Runtime, s.Store, newRuns)
 	if err != nil {
 		return err

@@ -48,7 +48,7 @@ func ListPendingSessions(
 	manifest.Runs = slices.DeleteFunc(manifest.Runs, func(run *formatpb.Run) bool {
 		return run.FlushCount == 1 && run.Sessions.GetEntryCount() == 0
 	})
-	publishedRunCount := countReceivedRuns(manifest.Runs, version)
+	publishedRunCount := format.CountRunsUpTo(manifest.Runs, version)
 	isMerged := func(run *formatpb.Run) bool { return run.FlushCount > 1 || run.LastVersion <= version }
 	if slices.ContainsFunc(manifest.Runs[publishedRunCount:], isMerged) ||
 		!format.HasAllChangesAfter(manifest, version) {

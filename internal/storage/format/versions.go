@@ -1,6 +1,10 @@
 package format
 
-import "github.com/qcommit/qcommit/internal/gen/formatpb"
+import (
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+)
 
 // ExtendVersionInterval makes the interval (CompleteAfterVersion, LastVersion] of merged end with that of the
 // following run. It discards the part before a gap, which a dropped tombstone, a run that has become empty, or a
@@ -23,4 +27,15 @@ func HasAllChangesAfter(manifest *Manifest, version uint64) bool {
 	}
 	return version >= manifest.LastVersion ||
 		merged.CompleteAfterVersion <= version && merged.LastVersion >= manifest.LastVersion
+}
+
+// CountRunsUpTo returns the number of oldest runs that are known to have no version above version. Only the start
+// of a later run's interval shows that, because a merge with a run without versions can leave LastVersion too low.
+func CountRunsUpTo(runs []*formatpb.Run, version uint64) int {
+	for index, run := range slices.Backward(runs) {
+		if run.CompleteAfterVersion <= version && run.CompleteAfterVersion < run.LastVersion {
+			return index
+		}
+	}
+	return 0
 }

@@ -1,0 +1,34 @@
+package http
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/qcommit/qcommit/internal/api/messagetext"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func (e *eventStream) sendPrefixPages(ctx context.Context) error {
+	feed, err := e.server.pipeline.NewPrefixFeed(e.principal.Name, e.prefix)
+	if err != nil {
+		return err
+	}
+	defer feed.Close()
+	for err == nil {
+		var page *pb.WatchPrefixResponse
+		if page, err = feed.NextPage(ctx, e.getHeartbeatDelay()); page != nil {
+			err = e.sendEvents(e.encodeChanges(page))
+		} else if err == nil {
+			err = e.sendHeartbeat()
+		}
+	}
+	return err
+}
+
+func (e *eventStream) encodeChanges(page *pb.WatchPrefixResponse) []byte {
+	event := fmt.Appendf(nil, "id: %s\ndata: ", page.Cursor)
+	if e.encoding == encodingProtobuf {
+		return appendProtobufData(event, page)
+	}
+	return append(messagetext.AppendChanges(event, page), "\n\n"...)
+}

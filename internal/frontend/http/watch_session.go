@@ -1,0 +1,180 @@
+package http
+
+import (
+	"context"
+	"encoding/base64"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
+	"github.com/qcommit/qcommit/internal/api/readcursor"
+	"github.com/qcommit/qcommit/internal/frontend"
+	"github.com/qcommit/qcommit/internal/frontend/report"
+	"github.com/qcommit/qcommit/internal/platform/bulk"
+	"github.com/qcommit/qcommit/internal/router"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// maxEventMessagesSize bounds the encoded messages of an event that has more than one. With the other fields, its line
+// stays below 64 KiB, the default limit of Go's bufio.Scanner.
+const maxEventMessagesSize = 62 << 10
+
+// sessionReader executes the reads of an event stream's watch. The next one follows the write of the previous page, so
+// a slow client gets no queue beyond that of its subscription.
+type sessionReader struct {
+	stream *eventStream
+	// call holds the memory of the page that is being sent, or is nil.
+	call *frontend.Call
+}
+
+func (e *eventStream) sendSessionPages(ctx context.Context) error {
+	reader := &sessionReader{stream: e}
+	defer reader.releasePage()
+	watch := router.NewWatch(e.server.pipeline.Options.Runtime, e.position, reader.readPage)
+	defer watch.Close()
+	// The first page is sent even without messages, and for a missing session. Otherwise a client with last_count
+	// would have no cursor, and would skip what is committed while it reconnects.
+	for isFirst := true; !watch.Position.IsFinished; isFirst = false {
+		page, isNew, err := watch.NextPage(ctx, e.getHeartbeatDelay())
+		switch {
+		case err != nil:
+		case isNew || isFirst:
+			err = e.sendPage(page)
+		case e.getHeartbeatDelay() == 0:
+			err = e.sendHeartbeat()
+		}
+		reader.releasePage()
+		if err != nil {
+			return err
+		}
+	}
+	return errSessionClosed
+}
+
+// readPage implements router.ReadFunction.
+func (r *sessionReader) readPage(
+	ctx context.Context, request *pb.ReadRequest,
+) (*pb.ReadResponse, *router.Subscription, error) {
+	e := r.stream
+	r.releasePage()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.call = e.server.pipeline.StartCall(report.ProtocolHTTP, getConnection(ctx), e.principal)
+	stopHeartbeats := e.startHeartbeats(cancel)
+	page, subscription, err := r.call.Subscribe(ctx, request)
+	if heartbeatError := stopHeartbeats(); heartbeatError != nil {
+		subscription.Cancel()
+		return nil, nil, heartbeatError
+	}
+	return page, subscription, err
+}
+
+func (r *sessionReader) releasePage() {
+	if r.call != nil {
+		r.call.Close()
+		r.call = nil
+	}
+}
+
+// startHeartbeats checks the credentials and sends comments during a read, which without a quorum takes long. After a
+// failure it calls cancelRead, and stop returns that failure.
+func (e *eventStream) startHeartbeats(cancelRead func()) (stop func() error) {
+	stopped, result := make(chan struct{}), make(chan error, 1)
+	timer := time.AfterFunc(e.getHeartbeatDelay(), func() {
+		defer close(result)
+		for {
+			if err := e.sendHeartbeat(); err != nil {
+				result <- err
+				cancelRead()
+				return
+			}
+			select {
+			case <-stopped:
+				return
+			case <-time.After(e.getHeartbeatDelay()):
+			}
+		}
+	})
+	return func() error {
+		if timer.Stop() {
+			return nil
+		}
+		close(stopped)
+		return <-result
+	}
+}
+
+func (e *eventStream) sendPage(page *pb.ReadResponse) (err error) {
+	buffer := grpcwire.BufferPool.Get(estimateJSONSize(page))
+	defer grpcwire.BufferPool.Put(buffer)
+	events := (*buffer)[:0]
+	bulk.RunIfLarge(len(*buffer), func() {
+		for rest := page; rest != nil && err == nil; {
+			var part *pb.ReadResponse
+			part, rest = cutPage(rest, e.encoding)
+			events, err = appendPageEvent(events, e.position.Request.SessionId, part, e.encoding)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return e.sendEvents(events)
+}
+
+// cutPage returns the part of page that fits into one event, and the remainder or nil.
+func cutPage(page *pb.ReadResponse, encoding messageEncoding) (part, rest *pb.ReadResponse) {
+	if encoding == encodingProtobuf {
+		return page, nil
+	}
+	size := 0
+	for index, message := range page.Messages {
+		if encoding == encodingBase64 {
+			size += base64.StdEncoding.EncodedLen(len(message)) + len(`"",`)
+		} else {
+			size += len(message) + len(",")
+		}
+		if len(page.CommitTimes) > 0 {
+			size += len(`"2006-01-02T15:04:05.000000Z",`)
+		}
+		if size > maxEventMessagesSize && index > 0 {
+			return slicePage(page, 0, index), slicePage(page, index, len(page.Messages))
+		}
+	}
+	return page, nil
+}
+
+// slicePage returns the page with page.Messages[start:end].
+func slicePage(page *pb.ReadResponse, start, end int) *pb.ReadResponse {
+	part := &pb.ReadResponse{
+		Messages: page.Messages[start:end], HasMore: page.HasMore || end < len(page.Messages),
+		FirstIndex: page.FirstIndex + uint64(start), NextIndex: page.FirstIndex + uint64(end),
+		Version: page.Version, RewriteVersion: page.RewriteVersion, ClusterId: page.ClusterId,
+		Closed: page.Closed, KnownVersion: page.KnownVersion,
+	}
+	if start == 0 {
+		part.Truncated, part.Metadata = page.Truncated, page.Metadata
+	}
+	if len(page.CommitTimes) > 0 {
+		part.CommitTimes = page.CommitTimes[start:end]
+	}
+	return part
+}
+
+func appendPageEvent(event []byte, sessionID string, page *pb.ReadResponse, encoding messageEncoding) ([]byte, error) {
+	event = append(readcursor.AppendCursor(append(event, "id: "...), sessionID, page), "\ndata: "...)
+	if encoding == encodingProtobuf {
+		return appendProtobufData(event, page), nil
+	}
+	dataOffset := len(event)
+	event, err := appendResponse(event, page, encoding)
+	if err != nil {
+		return nil, err
+	}
+	// A line break in a message would end the field. In valid JSON it can only be whitespace between tokens.
+	data := event[dataOffset : len(event)-len("\n")]
+	for index, character := range data {
+		if character == '\n' || character == '\r' {
+			data[index] = ' '
+		}
+	}
+	return append(event, '\n'), nil
+}

@@ -1,0 +1,232 @@
+// Package subscription pushes the writes that a node's leaders apply to the connections that have subscribed to them.
+// docs/subscriptions.md has the protocol.
+//
+// A subscription has no queue. It relies on these invariants:
+//
+//  1. It is added, as pending, before its request takes a snapshot. From that snapshot on, the Hub receives every write
+//     of the partition in log order, or a session.LostRange.
+//  2. It becomes active only if the response covers every write that it has seen while pending. It ignores the later
+//     events that the response covers too.
+//  3. Each push continues the previous one. Whatever would not ends the subscription, and its client asks again.
+package subscription
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/qcommit/qcommit/internal/frontend/capacity"
+	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/session"
+)
+
+// Hub has all subscriptions of a node. It is safe for concurrent use, and none of its methods blocks.
+type Hub struct {
+	runtime      sched.Runtime
+	getClusterID func() uint64
+	// unsentSize is the size of the pushes in all outlets.
+	unsentSize atomic.Int64
+	// count and pushCount are for the metrics.
+	count, pushCount atomic.Int64
+
+	// mutex guards the fields below, every Subscription and topic, and Outlet.subscriptions.
+	mutex              sync.Mutex
+	sessions, prefixes topicTable
+	// prefixCounts has the number of topics in prefixes by the length of their key, and prefixLengths its keys.
+	prefixCounts  map[int]int
+	prefixLengths []int
+	pages         pageEncoder
+	// lastSerial numbers the encoded pushes.
+	lastSerial uint64
+}
+
+// topic has the subscriptions to one session ID or prefix.
+type topic struct {
+	table *topicTable
+	key   string
+	// index is that in table.ordered.
+	index         int
+	subscriptions []*Subscription
+	// initialSubscriptions saves an allocation and a cache miss for most sessions.
+	initialSubscriptions [3]*Subscription
+}
+
+type topicTable struct {
+	byKey map[string]*topic
+	// ordered makes an iteration deterministic.
+	ordered []*topic
+}
+
+// NewHub returns an empty Hub.
+func NewHub(runtime sched.Runtime, getClusterID func() uint64) *Hub {
+	h := &Hub{runtime: runtime, getClusterID: getClusterID, prefixCounts: map[int]int{}}
+	h.sessions.byKey, h.prefixes.byKey = map[string]*topic{}, map[string]*topic{}
+	return h
+}
+
+// GetCount returns the number of subscriptions, including the pending ones.
+func (h *Hub) GetCount() int64 { return h.count.Load() }
+
+// GetPushCount returns the number of pages that subscriptions have received.
+func (h *Hub) GetPushCount() int64 { return h.pushCount.Load() }
+
+// HandleWrites pushes the records of one entry.
+func (h *Hub) HandleWrites(writes *session.AppliedWrites) {
+	clusterID := h.getClusterID()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.sessions.ordered)+len(h.prefixes.ordered) == 0 {
+		return
+	}
+	var record session.Record
+	for writes.Records.ReadRecord(&record) {
+		if record.Head.Version == 0 {
+			continue // The delete of a missing session changes nothing.
+		}
+		if found := h.sessions.byKey[string(record.SessionID)]; found != nil {
+			h.pushToSessionLocked(found, &record, writes.HistoryVersion, clusterID)
+		}
+		// A push can end a subscription, which removes its length from the list.
+		for index := len(h.prefixLengths) - 1; index >= 0; index-- {
+			if length := h.prefixLengths[index]; length <= len(record.SessionID) {
+				if found := h.prefixes.byKey[string(record.SessionID[:length])]; found != nil {
+					h.pushToPrefixLocked(found, &record, writes.HistoryVersion)
+				}
+			}
+		}
+	}
+	h.pages.releaseRecord()
+}
+
+// HandleLoss ends the subscriptions to the sessions in hashes.
+func (h *Hub) HandleLoss(hashes keyspace.Range) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	// An ended subscription and its topic are replaced by the last ones, which a backward iteration has passed.
+	for _, t := range slices.Backward(h.sessions.ordered) {
+		if hashes.ContainsSession(keyspace.HashSessionID(t.key)) {
+			for _, s := range slices.Backward(t.subscriptions) {
+				s.endLocked(true)
+			}
+		}
+	}
+	h.visitPrefixSubscriptionsLocked(hashes, func(s *Subscription) { s.endLocked(true) })
+}
+
+func (h *Hub) joinTopicLocked(s *Subscription, table *topicTable, key string) {
+	t := table.byKey[key]
+	if t == nil {
+		t = &topic{table: table, key: key, index: len(table.ordered)}
+		t.subscriptions = t.initialSubscriptions[:0]
+		table.byKey[key], table.ordered = t, append(table.ordered, t)
+		h.countPrefixLocked(t, 1)
+	}
+	s.topic, s.topicIndex, t.subscriptions = t, len(t.subscriptions), append(t.subscriptions, s)
+}
+
+func (h *Hub) leaveTopicLocked(s *Subscription) {
+	t, table := s.topic, s.topic.table
+	t.subscriptions[len(t.subscriptions)-1].topicIndex = s.topicIndex
+	if t.subscriptions = removeUnordered(t.subscriptions, s.topicIndex); len(t.subscriptions) == 0 {
+		table.ordered[len(table.ordered)-1].index = t.index
+		table.ordered = removeUnordered(table.ordered, t.index)
+		delete(table.byKey, t.key)
+		h.countPrefixLocked(t, -1)
+	}
+}
+
+func (h *Hub) countPrefixLocked(t *topic, change int) {
+	if t.table != &h.prefixes {
+		return
+	}
+	length := len(t.key)
+	h.prefixCounts[length] += change
+	if index := slices.Index(h.prefixLengths, length); index < 0 {
+		h.prefixLengths = append(h.prefixLengths, length)
+	} else if h.prefixCounts[length] == 0 {
+		h.prefixLengths = removeUnordered(h.prefixLengths, index)
+	}
+}
+
+// removeUnordered replaces elements[index] with the last element.
+func removeUnordered[T any](elements []T, index int) []T {
+	last := len(elements) - 1
+	elements[index] = elements[last]
+	return slices.Delete(elements, last, last+1)
+}
+
+type state uint8
+
+const (
+	pending state = iota
+	active
+	ended
+)
+
+// Subscription is one request of an Outlet that gets pushes.
+type Subscription struct {
+	outlet *Outlet
+	id     uint64
+	state  state
+	credit uint32
+	// version is the highest one that an active subscription has covered, or that a pending one has seen.
+	version uint64
+	page    pagePosition
+	// topic is nil if another node is the source of the pushes, and changes is nil except for a prefix.
+	topic      *topic
+	topicIndex int
+	changes    *changePosition
+	memory     capacity.Grant
+	onEnd      func()
+}
+
+// End tells the client that an active subscription has ended, and keeps a pending one from becoming active.
+func (s *Subscription) End() {
+	s.outlet.hub.mutex.Lock()
+	defer s.outlet.hub.mutex.Unlock()
+	s.endLocked(true)
+}
+
+func (s *Subscription) endLocked(isAnnounced bool) {
+	o, h := s.outlet, s.outlet.hub
+	if s.state == ended {
+		return
+	}
+	if s.state == active && isAnnounced {
+		o.addEndedID(s.id)
+	}
+	if s.onEnd != nil {
+		h.runtime.Go(s.onEnd)
+	}
+	if s.topic != nil {
+		h.leaveTopicLocked(s)
+	}
+	s.state, s.topic = ended, nil
+	s.memory.Release()
+	delete(o.subscriptions, s.id)
+	o.count.Add(-1)
+	o.connection.CountSubscriptions(-1)
+	h.count.Add(-1)
+}
+
+// activateLocked passes to queueResponse whether the subscription is active. No push precedes that call.
+func (s *Subscription) activateLocked(mayActivate bool, queueResponse func(isSubscribed bool)) {
+	if s.state == pending && mayActivate {
+		s.state = active
+	} else {
+		s.endLocked(false)
+	}
+	queueResponse(s.state == active)
+}
+
+// pushLocked sends the encoded fields of a Push, or ends the subscription. Equal content has an equal serial.
+func (s *Subscription) pushLocked(serial uint64, content []byte) {
+	cost := len(content) + pushOverhead
+	if cost > int(s.credit) || !s.outlet.tryAddPush(s.id, serial, content) {
+		s.endLocked(true)
+		return
+	}
+	s.credit -= uint32(cost)
+	s.outlet.hub.pushCount.Add(1)
+}

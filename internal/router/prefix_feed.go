@@ -1,0 +1,244 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/prefixcursor"
+	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// maxPrefixPageSize bounds the session IDs of a page, with changeOverhead for each, so that it fits into one
+	// server-sent event even if each byte of an ID is escaped.
+	maxPrefixPageSize = 20 << 10
+	changeOverhead    = 128
+	// feedQueueSize bounds the pushes that wait in all ranges of a feed. Each gets at least minRangeQueueSize.
+	feedQueueSize     = 4 << 20
+	minRangeQueueSize = 32 << 10
+)
+
+// PrefixFeed merges the changes of a prefix in all partitions. A node runs it for a client's watch. One task uses it,
+// and must call Close.
+type PrefixFeed struct {
+	router       *Router
+	prefix       string
+	skipExisting bool
+	clusterID    uint64
+	// ctx ends at Close.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	hasInput sched.Signal
+
+	// ranges is sorted and covers every hash. The next page starts at startIndex, so that none is starved.
+	ranges     []*feedRange
+	startIndex int
+	// These fields describe what no page has reported yet.
+	areDeletesMissing, hasProgress bool
+	hasSentPage                    bool
+	lastPageTime                   time.Duration
+}
+
+// feedRange is a part of one partition. It has at most one of loading and subscription.
+type feedRange struct {
+	// position is that of the returned changes.
+	position     *pb.ChangePosition
+	isAnswered   bool
+	loading      *sched.Future[rangeResult]
+	subscription *Subscription
+	// unreturned is nil, or the rest of a response or push.
+	unreturned *pb.ListChangesResponse
+}
+
+type rangeResult struct {
+	response     *pb.ListChangesResponse
+	subscription *Subscription
+}
+
+// NewPrefixFeed starts at the cursor of a validated request, in the cluster with clusterID. The values of ctx apply to
+// its requests.
+func (r *Router) NewPrefixFeed(
+	ctx context.Context, request *pb.WatchPrefixRequest, clusterID uint64,
+) (*PrefixFeed, *pb.Error) {
+	f := &PrefixFeed{
+		router: r, prefix: request.Prefix, skipExisting: request.SkipExisting, clusterID: clusterID,
+		hasInput: r.dispatcher.runtime.NewSignal(),
+	}
+	positions := []*pb.ChangePosition{{LastHash: keyspace.AllHashes.Last}}
+	if request.Cursor != "" {
+		cursor, err := prefixcursor.Parse(request.Cursor, request.Prefix)
+		if err != nil {
+			return nil, err
+		}
+		f.skipExisting = false
+		if f.areDeletesMissing = cursor.ClusterID != 0 && clusterID != 0 &&
+			cursor.ClusterID != clusterID; !f.areDeletesMissing {
+			positions, f.clusterID = cursor.Positions, cmp.Or(clusterID, cursor.ClusterID)
+		}
+	}
+	f.ctx, f.cancel = context.WithCancel(ctx)
+	for _, position := range positions {
+		f.ranges = append(f.ranges, f.divideRange(position)...)
+	}
+	return f, nil
+}
+
+// divideRange cuts position at the known partition boundaries.
+func (f *PrefixFeed) divideRange(position *pb.ChangePosition) (ranges []*feedRange) {
+	for _, hashes := range f.router.divideRanges([]keyspace.Range{keyspace.GetRange(position)}) {
+		part := position.CloneVT()
+		part.FirstHash, part.LastHash = hashes.First, hashes.Last
+		ranges = append(ranges, &feedRange{position: part})
+	}
+	return ranges
+}
+
+// NextPage returns nil if there is no page within idleTimeout, which may be sched.NoTimeout. The first page waits for a
+// response from every partition. A page without changes comes at most once per timeouts.PrefixProgressInterval.
+func (f *PrefixFeed) NextPage(ctx context.Context, idleTimeout time.Duration) (*pb.WatchPrefixResponse, error) {
+	runtime := f.router.dispatcher.runtime
+	for startTime := runtime.Elapsed(); ctx.Err() == nil; {
+		if err := f.receiveResponses(); err != nil {
+			return nil, err
+		}
+		timeout, now := sched.NoTimeout, runtime.Elapsed()
+		if f.hasSentPage || !slices.ContainsFunc(f.ranges, func(r *feedRange) bool { return !r.isAnswered }) {
+			changes, progressDelay := f.takeChanges(), f.lastPageTime+timeouts.PrefixProgressInterval-now
+			if len(changes) > 0 || f.areDeletesMissing || !f.hasSentPage || f.hasProgress && progressDelay <= 0 {
+				return f.finishPage(changes, now), nil
+			} else if f.hasProgress {
+				timeout = progressDelay
+			}
+		}
+		if remainingTime := startTime + idleTimeout - now; idleTimeout != sched.NoTimeout && remainingTime <= 0 {
+			return nil, nil
+		} else if idleTimeout != sched.NoTimeout && (timeout == sched.NoTimeout || remainingTime < timeout) {
+			timeout = remainingTime
+		}
+		f.hasInput.Wait(ctx, timeout)
+	}
+	return nil, ctx.Err()
+}
+
+func (f *PrefixFeed) finishPage(changes []*pb.SessionChange, now time.Duration) *pb.WatchPrefixResponse {
+	cursor := prefixcursor.Cursor{ClusterID: f.clusterID}
+	for _, r := range f.ranges {
+		cursor.Positions = append(cursor.Positions, r.position)
+	}
+	page := &pb.WatchPrefixResponse{
+		Changes: changes, Cursor: cursor.Format(f.prefix), DeletesMissing: f.areDeletesMissing,
+	}
+	f.areDeletesMissing, f.hasProgress, f.hasSentPage, f.lastPageTime = false, false, true, now
+	return page
+}
+
+// receiveResponses takes the results of the finished requests, and starts the first request of each range.
+func (f *PrefixFeed) receiveResponses() error {
+	for index := 0; index < len(f.ranges); index++ {
+		r := f.ranges[index]
+		if !r.isAnswered && r.loading == nil {
+			f.startLoading(r)
+		}
+		if r.loading == nil || !r.loading.IsSet() {
+			continue
+		}
+		result, err := r.loading.Wait(context.Background(), sched.NoTimeout)
+		if err != nil {
+			return err
+		}
+		r.loading, r.isAnswered, r.subscription, r.unreturned = nil, true, result.subscription, result.response
+		r.subscription.SetNotify(f.hasInput.Notify)
+		answered := result.response.Position
+		if answered.LastHash < r.position.LastHash {
+			remainder := r.position.CloneVT()
+			remainder.FirstHash, r.position.LastHash = answered.LastHash+1, answered.LastHash
+			f.ranges = slices.Insert(f.ranges, index+1, f.divideRange(remainder)...)
+		}
+		// The position from which the leader has scanned is that of the cursor, until the changes are returned.
+		if result.response.DeletesMissing || r.position.NextDeleteVersion == 0 {
+			r.position.NextVersion, r.position.NextDeleteVersion = answered.NextVersion, answered.NextDeleteVersion
+			if changes := result.response.Changes; len(changes) > 0 {
+				r.position.NextVersion = changes[0].Version
+			}
+		}
+		f.areDeletesMissing = f.areDeletesMissing || result.response.DeletesMissing
+	}
+	return nil
+}
+
+func (f *PrefixFeed) startLoading(r *feedRange) {
+	d := f.router.dispatcher
+	request := &pb.ListChangesRequest{
+		Prefix: f.prefix, Position: r.position.CloneVT(), SkipExisting: f.skipExisting, PushCredit: PushCredit,
+	}
+	loading, queueSize := sched.NewFuture[rangeResult](d.runtime), max(feedQueueSize/len(f.ranges), minRangeQueueSize)
+	r.loading, r.subscription = loading, nil
+	d.runtime.Go(func() {
+		response, subscription, err := f.router.Subscribe(f.ctx, request, queueSize)
+		loading.Set(rangeResult{response.GetListChanges(), subscription}, err)
+		if f.ctx.Err() != nil {
+			subscription.Cancel() // Close may not have seen it.
+		}
+		f.hasInput.Notify()
+	})
+}
+
+// takeChanges advances the positions, and repeats the requests of the ranges that have nothing left.
+func (f *PrefixFeed) takeChanges() (changes []*pb.SessionChange) {
+	size := 0
+	for range f.ranges {
+		f.startIndex = (f.startIndex + 1) % len(f.ranges)
+		r := f.ranges[f.startIndex]
+		for r.isAnswered && r.loading == nil && size < maxPrefixPageSize {
+			if r.unreturned == nil {
+				push, hasPush, isEnded := r.subscription.TakePush()
+				if r.unreturned = push.ListChanges; isEnded {
+					f.startLoading(r)
+				}
+				if !hasPush {
+					break
+				}
+			}
+			if change := r.takeChange(); change != nil {
+				changes, size = append(changes, change), size+len(change.SessionId)+changeOverhead
+			}
+			f.hasProgress = true
+		}
+		if size >= maxPrefixPageSize {
+			break
+		}
+	}
+	return changes
+}
+
+// takeChange returns nil if r.unreturned has only a position.
+func (r *feedRange) takeChange() (change *pb.SessionChange) {
+	rest := r.unreturned
+	if len(rest.Changes) > 0 {
+		change, rest.Changes = rest.Changes[0], rest.Changes[1:]
+	}
+	if len(rest.Changes) > 0 {
+		r.position.NextVersion = rest.Changes[0].Version
+	} else {
+		r.position.NextVersion, r.unreturned = rest.Position.NextVersion, nil
+	}
+	r.position.NextDeleteVersion = max(r.position.NextDeleteVersion, r.position.NextVersion)
+	return change
+}
+
+// Close ends the requests and the subscriptions.
+func (f *PrefixFeed) Close() {
+	f.cancel()
+	for _, r := range f.ranges {
+		if r.loading != nil && r.loading.IsSet() {
+			result, _ := r.loading.Wait(context.Background(), sched.NoTimeout)
+			r.subscription = result.subscription
+		}
+		r.subscription.Cancel()
+	}
+}
