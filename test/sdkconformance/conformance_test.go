@@ -91,6 +91,8 @@ func (r *runner) runStep(s step) {
 		r.waitForResults(s.WaitForResults.InCallOrder)
 	case s.WaitForAttemptCount > 0 || s.WaitForWatchCount > 0:
 		r.waitForTraffic(s.WaitForAttemptCount, s.WaitForWatchCount)
+	case s.WaitForSubscriptions != nil:
+		r.waitForSubscriptions(s.WaitForSubscriptions)
 	case s.Sleep > 0:
 		time.Sleep(s.Sleep)
 	case s.ExpectTraffic != nil:
@@ -130,6 +132,12 @@ func (r *runner) changeCluster(s step) {
 		}
 	case s.MisrouteConnection != nil:
 		cluster.MisrouteConnection(s.MisrouteConnection.From, s.MisrouteConnection.To)
+	case s.Apply != nil:
+		r.applyWrite(*s.Apply)
+	case s.EndSubscriptions:
+		cluster.EndSubscriptions()
+	case s.IgnoreSubscriptions:
+		cluster.IgnoreSubscriptions()
 	case s.RestoreCluster:
 		cluster.Restore()
 	case s.RequireToken != "":

@@ -15,4 +15,10 @@
 //
 // The operation acquire_writer creates the session's writer object, with timeout_ms as its timeout. The operations
 // append, flush_writer and close_session call its methods, in the order of their lines.
+//
+// The operation watch has the options with_metadata, with_truncations and cursor, and ends with the session. For each
+// page, its messages get "truncate INDEX" and "metadata VALUE" if they apply, the page's messages, and then "closed" if
+// the page is the last. They are returned with an error too, and history_changed is an error. The operation
+// watch_prefix takes session as the prefix, and skip_existing. It ends after limit changes, each of which is the
+// message "changed ID" or "deleted ID".
 package sdkconformance

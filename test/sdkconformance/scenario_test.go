@@ -45,8 +45,24 @@ type step struct {
 	RestoreCluster     bool                    `yaml:"restore_cluster"`
 	RequireToken       string                  `yaml:"require_token"`
 
+	// Apply is a write of another client.
+	Apply *appliedWrite
+	// WaitForSubscriptions has the number of subscriptions of each node.
+	WaitForSubscriptions []int `yaml:"wait_for_subscriptions"`
+	EndSubscriptions     bool  `yaml:"end_subscriptions"`
+	IgnoreSubscriptions  bool  `yaml:"ignore_subscriptions"`
+
 	// ExpectTraffic checks the traffic since the last such step.
 	ExpectTraffic *expectedTraffic `yaml:"expect_traffic"`
+}
+
+// appliedWrite is by default a commit to the session "s".
+type appliedWrite struct {
+	Session       string
+	Messages      []string
+	Metadata      *string
+	TruncateFrom  *uint64 `yaml:"truncate_from"`
+	Close, Delete bool
 }
 
 // call is by default one commit to the session "s" that succeeds within 30 s.
@@ -61,6 +77,11 @@ type call struct {
 	ExpectedVersion *uint64 `json:"expected_version,omitempty" yaml:"expected_version"`
 	AfterVersion    *uint64 `json:"after_version,omitempty" yaml:"after_version"`
 	WaitMs          int     `json:"wait_ms,omitempty" yaml:"wait_ms"`
+	WithMetadata    bool    `json:"with_metadata,omitempty" yaml:"with_metadata"`
+	WithTruncations bool    `json:"with_truncations,omitempty" yaml:"with_truncations"`
+	SkipExisting    bool    `json:"skip_existing,omitempty" yaml:"skip_existing"`
+	Cursor          string  `json:"cursor,omitempty"`
+	Limit           int     `json:"limit,omitempty"`
 	TimeoutMs       int     `json:"timeout_ms" yaml:"timeout_ms"`
 	AcquiresWriter  bool    `json:"acquire_writer,omitempty" yaml:"acquire_writer"`
 	WriterEpoch     uint64  `json:"writer_epoch,omitempty" yaml:"writer_epoch"`

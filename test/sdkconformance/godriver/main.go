@@ -28,6 +28,11 @@ type call struct {
 	ExpectedVersion *uint64 `json:"expected_version"`
 	AfterVersion    *uint64 `json:"after_version"`
 	WaitMs          uint32  `json:"wait_ms"`
+	WithMetadata    bool    `json:"with_metadata"`
+	WithTruncations bool    `json:"with_truncations"`
+	SkipExisting    bool    `json:"skip_existing"`
+	Cursor          string  `json:"cursor"`
+	Limit           int     `json:"limit"`
 	TimeoutMs       uint32  `json:"timeout_ms"`
 	AcquiresWriter  bool    `json:"acquire_writer"`
 	WriterEpoch     uint64  `json:"writer_epoch"`
@@ -96,6 +101,10 @@ func startCall(sdk *client.Client, c call) {
 			page, err := sdk.Read(ctx, request)
 			finish(page.GetMessages(), err)
 		}()
+	case "watch":
+		go func() { finish(watchSession(ctx, sdk, c)) }()
+	case "watch_prefix":
+		go func() { finish(watchPrefix(ctx, sdk, c)) }()
 	default:
 		finish(nil, callWriter(ctx, sdk, c))
 	}
@@ -123,6 +132,8 @@ func printResult(id int, messages [][]byte, err error) {
 	output := result{ID: id}
 	if details, isRequestError := errors.AsType[*client.Error](err); isRequestError {
 		output.Error, output.Detail, output.IsFenced = details.Code.Name(), details.Message, details.IsFenced
+	} else if errors.Is(err, client.ErrHistoryChanged) {
+		output.Error = "history_changed"
 	} else {
 		exitOnError(err)
 	}
