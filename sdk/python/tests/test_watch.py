@@ -72,3 +72,75 @@ async def test_cursor_of_another_cluster_is_a_changed_history(client, session_id
     page.cluster_id ^= 1
     with pytest.raises(qcommit.HistoryChangedError, match="cluster ID"):
         await anext(client.watch(session_id, cursor=qcommit.format_cursor(session_id, page)))
+
+
+async def test_watch_gets_pushes_until_the_session_is_closed(client, session_id, monkeypatch):
+    await client.commit(session_id, [b"a"])
+    pages = client.watch(session_id)
+    await anext(pages)
+    with qcommit.Client(client._executor.get_dispatcher().router._endpoints) as other_client:
+        # Pushes need no request.
+        monkeypatch.setattr(client._executor, "execute_call", None)
+        other_client.commit(session_id, [b"b"])
+        other_client.commit(session_id, close=True)
+        assert [(page.messages, page.closed) async for page in pages] == [([b"b"], False), ([], True)]
+
+
+async def test_slow_watcher_catches_up_beyond_its_credit(client, session_id):
+    await client.commit(session_id, [b"first"])
+    pages = client.watch(session_id)
+    await anext(pages)
+    expected = [b"%d" % index * 10_000 for index in range(100)]
+    for message in expected:
+        await client.commit(session_id, [message], close=message is expected[-1])
+    assert [message async for page in pages for message in page.messages] == expected
+
+
+async def test_watch_reports_metadata_and_truncations(client, session_id):
+    await client.commit(session_id, [b"question", b"Hel", b"lo"], metadata=b"1")
+    pages = client.watch(session_id, with_metadata=True, with_truncations=True)
+    first = await anext(pages)
+    await client.commit(session_id, metadata=b"2")
+    second = await anext(pages)
+    await client.commit(session_id, [b"Hello"], truncate_from=1)
+    resumed_pages = client.watch(session_id, cursor=second.cursor, with_truncations=True)
+    assert (first.metadata, second.metadata, second.messages) == (b"1", b"2", [])
+    for page in (await anext(pages), await anext(resumed_pages)):
+        assert (page.truncated, page.first_index, page.messages, page.metadata) == (True, 1, [b"Hello"], None)
+
+
+async def test_abandoned_watch_ends_its_subscription(client, session_id):
+    await client.commit(session_id, [b"a"])
+    pages = client.watch(session_id)
+    await anext(pages)
+    pool = client._executor.get_dispatcher()._pool
+    assert len(pool.list_subscriptions()) == 1
+    await pages.aclose()
+    await asyncio.sleep(0)
+    assert pool.list_subscriptions() == []
+
+
+async def test_closing_the_client_ends_a_waiting_watch(endpoints, session_id):
+    async with qcommit.AsyncClient(endpoints) as client:
+        await client.commit(session_id, [b"a"])
+        pages = client.watch(session_id)
+        await anext(pages)
+        next_page = asyncio.ensure_future(anext(pages))
+        await asyncio.sleep(0)
+    with pytest.raises(qcommit.UnavailableError, match="closed"):
+        await next_page
+
+
+def test_blocking_watch_of_a_prefix_reports_commits_and_deletes(endpoints, session_id):
+    def wait_for_change(pages, name):
+        return next((page, change) for page in pages for change in page.changes if change.session_id.endswith(name))
+
+    with qcommit.Client(endpoints) as client:
+        client.commit(f"{session_id}/old", [b"a"])
+        pages = client.watch_prefix(f"{session_id}/")
+        assert wait_for_change(pages, "/old")[1].next_index == 1
+        version = client.commit(f"{session_id}/new", [b"a"]).version
+        page, change = wait_for_change(pages, "/new")
+        assert change.version == version
+        client.delete(f"{session_id}/old")
+        assert wait_for_change(client.watch_prefix(f"{session_id}/", cursor=page.cursor), "/old")[1].deleted

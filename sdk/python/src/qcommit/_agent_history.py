@@ -12,11 +12,11 @@ import struct
 from collections.abc import Iterator
 from typing import Any, Literal
 
-from ._async_client import AsyncClient
 from ._conflicts import MAX_ATTEMPT_COUNT, retry_on_conflict
 from ._errors import HistoryChangedError, NotFoundError, OutcomeUnknownError
 from ._results import CommitResult, ReadPage
 from ._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
+from ._writer_fence import WriterFence
 
 _FORMAT_VERSION = 1
 _CONTROL_PREFIX = b'["qcommit",'
@@ -77,8 +77,8 @@ class History:
 class HistoryStore:
     """Reads and writes the messages of one session. Each write is atomic, whatever its size."""
 
-    def __init__(self, client: AsyncClient, session_id: str) -> None:
-        self._client = client
+    def __init__(self, fence: WriterFence, session_id: str) -> None:
+        self._fence, self._client = fence, fence.client
         self._session_id = session_id
 
     async def read_history(self, last_count: int | None = None) -> History:
@@ -93,7 +93,7 @@ class HistoryStore:
     async def write_messages(self, messages: list[bytes], kind: WriteKind, expected_version: int | None = None) -> None:
         if _fits_in_commit(messages):
             truncate_from = 0 if kind == "replace" else None
-            await self._client.commit(
+            await self._fence.commit(
                 self._session_id, messages, expected_version=expected_version, truncate_from=truncate_from
             )
             return
@@ -117,7 +117,7 @@ class HistoryStore:
         """Use a compare-and-swap. `history` must be that of the whole session, unless it is one plain message."""
         suffix = history.messages[offset + 1 :]
         if offset >= history.plain_offset and _fits_in_commit(suffix):
-            await self._client.commit(
+            await self._fence.commit(
                 self._session_id, suffix, expected_version=history.version, truncate_from=history.indexes[offset]
             )
         else:
@@ -131,12 +131,12 @@ class HistoryStore:
         parts: list[CommitResult] = []
         for start in range(0, len(content), _PART_SIZE):
             message = _encode_control("part", write_id, base64.b64encode(content[start : start + _PART_SIZE]).decode())
-            parts.append(await self._client.commit(self._session_id, [message], expected_version=expected_version))
+            parts.append(await self._fence.commit(self._session_id, [message], expected_version=expected_version))
             if expected_version is not None:
                 expected_version = parts[-1].version
         rewrite_version = initial_history.rewrite_version or parts[0].version
         first_index = parts[0].first_index
-        await self._client.commit(
+        await self._fence.commit(
             self._session_id,
             [_encode_control(kind, write_id, len(parts))],
             expected_version=expected_version,

@@ -20,6 +20,7 @@ from ._errors import HistoryChangedError, NotFoundError
 from ._loop_thread import await_coroutine
 from ._process import get_process
 from ._validation import check_session_id, check_unsigned, create_type_error
+from ._writer_fence import WriterFence
 
 _LOGGER = logging.getLogger("qcommit")
 _T = TypeVar("_T")
@@ -52,12 +53,20 @@ class QCommitSession(SessionABC):
         self.session_id = session_id
         self.session_settings = session_settings
         self._client = client._async_client if isinstance(client, Client) else client
+        self._fence = WriterFence(self._client)
         # The runs that have seen the session exist, and so must not recreate it.
         self._dependent_runs = weakref.WeakSet[RunContextWrapper[Any]]()
 
     @property
     def _store(self) -> HistoryStore:
-        return HistoryStore(self._client, self.session_id)
+        return HistoryStore(self._fence, self.session_id)
+
+    async def acquire_writer(self) -> int:
+        """Make this object the session's writer, and return the epoch. An object does so only once.
+
+        Once another writer has been acquired, its changes fail with `WriterFencedError`.
+        """
+        return await self._run_write(lambda: self._fence.acquire_epoch(self.session_id))
 
     async def get_items(
         self, limit: int | None = None, *, wrapper: RunContextWrapper[Any] | None = None
@@ -102,11 +111,17 @@ class QCommitSession(SessionABC):
         return await self._run_write(lambda: await_coroutine(self._run_write(remove_item), loop))
 
     async def clear_session(self, *, wrapper: RunContextWrapper[Any] | None = None) -> None:
-        """Delete the session. The runs of this object can add items afterwards, as a compaction does."""
+        """Delete the session. The runs of this object can add items afterwards, as a compaction does.
+
+        A writer only removes the items, because a delete would end its epoch.
+        """
 
         async def delete_session() -> None:
             self._dependent_runs.clear()
-            await self._client.delete(self.session_id)
+            if self._fence.has_epoch(self.session_id):
+                await self._fence.commit(self.session_id, truncate_from=0)
+            else:
+                await self._client.delete(self.session_id)
 
         await self._run_write(delete_session)
 

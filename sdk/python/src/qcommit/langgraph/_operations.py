@@ -218,6 +218,10 @@ class Operations:
             if run:
                 run.add_writes(key, [(task_id, write_index) for write_index, _, _ in serialized_writes])
 
+    async def acquire_writer(self, thread_id: str) -> int:
+        thread_id = arguments.parse_thread_id("thread_id", thread_id)
+        return await self._run_write(self._store.use_session(thread_id, ThreadSession.acquire_writer))
+
     async def delete_thread(self, thread_id: str, owns_unmarked: bool) -> None:
         thread_id = arguments.parse_thread_id("thread_id", thread_id)
         await self._run_write(self._store.use_session(thread_id, lambda session: session.delete_session(owns_unmarked)))

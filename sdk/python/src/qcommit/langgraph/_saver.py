@@ -66,6 +66,16 @@ class QCommitSaver(BaseCheckpointSaver[str]):
     def get_next_version(self, current: str | None, channel: None) -> str:
         return create_next_version(current)
 
+    def acquire_writer(self, thread_id: str) -> int:
+        """Make this saver the writer of a thread, and return the epoch. A saver does so only once for a thread.
+
+        Once another writer has been acquired, its changes of the thread fail with `WriterFencedError`.
+        """
+        return get_result(self._blocking_operations.acquire_writer(thread_id))
+
+    async def aacquire_writer(self, thread_id: str) -> int:
+        return await self._async_operations.acquire_writer(thread_id)
+
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         return get_result(self._blocking_operations.get_tuple(config))
 

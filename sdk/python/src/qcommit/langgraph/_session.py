@@ -17,11 +17,11 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 from langgraph.checkpoint.serde.base import CipherProtocol
 
-from .._async_client import AsyncClient
 from .._conflicts import retry_on_conflict
 from .._errors import DataLossError, NotFoundError, PermissionDeniedError, StoreUnavailableError, UnavailableError
 from .._results import ReadPage
 from .._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
+from .._writer_fence import WriterFence
 from ._chunks import ChunkEncoder, Record
 from ._log import ThreadLog
 from ._owner import METADATA_START, ThreadOwner
@@ -41,8 +41,8 @@ Change = Callable[[ChunkEncoder, ThreadLog], Record | None]
 
 
 class ThreadSession:
-    def __init__(self, client: AsyncClient, owner: ThreadOwner, cipher: CipherProtocol | None) -> None:
-        self._client = client
+    def __init__(self, fence: WriterFence, owner: ThreadOwner, cipher: CipherProtocol | None) -> None:
+        self._fence, self._client = fence, fence.client
         self._owner = owner
         self._session_id = "".join(owner) + LOG_SUFFIX
         self._cipher = cipher
@@ -84,11 +84,22 @@ class ThreadSession:
             await self._refresh_log()
             await self._retry_write(replace_records)
 
+    async def acquire_writer(self) -> int:
+        async def acquire_epoch() -> int:
+            # The read refuses the session of another prefix, and a new session names its owner.
+            await self._refresh_log()
+            if self._version > 0:
+                return await self._fence.acquire_epoch(self._session_id)
+            return await self._fence.acquire_epoch(self._session_id, 0, self._owner.encode_metadata())
+
+        async with self._lock:
+            return await retry_on_conflict(acquire_epoch)
+
     async def delete_session(self, owns_unmarked: bool) -> None:
         async with self._lock:
             self._reset_log()
             await self._check_stored_owner(owns_unmarked)
-            await self._client.delete(self._session_id)
+            await self._fence.delete(self._session_id)
 
     async def _check_stored_owner(self, owns_unmarked: bool) -> None:
         stat, metadata = None, b""
@@ -201,7 +212,7 @@ class ThreadSession:
     async def _commit_messages(
         self, messages: list[bytes], truncate_from: int | None, trim_before: int | None = None
     ) -> datetime:
-        result = await self._client.commit(
+        result = await self._fence.commit(
             self._session_id,
             messages,
             expected_version=self._version,

@@ -15,6 +15,7 @@ from .._async_client import AsyncClient
 from .._conflicts import MAX_ATTEMPT_COUNT, apply_backoff
 from .._errors import HistoryChangedError
 from .._process import Process, get_process
+from .._writer_fence import WriterFence
 from ._chunks import ChunkEncoder, Record
 from ._guard import Dependency, ThreadGuard
 from ._log import ThreadLog
@@ -44,10 +45,10 @@ class _Refusal(NamedTuple):
 
 
 class ThreadStore:
-    def __init__(self, client: AsyncClient, prefix: str, cache_size: int, cipher: CipherProtocol | None) -> None:
-        self._client = client
+    def __init__(self, fence: WriterFence, prefix: str, cache_size: int, cipher: CipherProtocol | None) -> None:
+        self._client = fence.client
         self._prefix = prefix
-        self._sessions = SessionCache(lambda key: ThreadSession(client, ThreadOwner(prefix, key), cipher), cache_size)
+        self._sessions = SessionCache(lambda key: ThreadSession(fence, ThreadOwner(prefix, key), cipher), cache_size)
         self._guards = LRUCache[str, ThreadGuard](_MAX_GUARD_COUNT)
 
     async def use_session(self, thread_id: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
@@ -139,7 +140,7 @@ class StorePool:
     """The stores of a saver and of the copies that LangGraph makes of it, which can have other ciphers."""
 
     def __init__(self, client: AsyncClient, prefix: str, cache_size: int) -> None:
-        self._arguments = client, prefix, cache_size
+        self._arguments = WriterFence(client), prefix, cache_size
         # A forked child has its own stores, because the locks of its parent's may be held.
         self._stores: dict[tuple[Process, int], ThreadStore] = {}
 
