@@ -263,15 +263,53 @@ class SessionChange(_message.Message):
     closed: bool
     def __init__(self, session_id: _Optional[str] = ..., version: _Optional[int] = ..., update_time: _Optional[int] = ..., deleted: _Optional[bool] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., rewrite_version: _Optional[int] = ..., closed: _Optional[bool] = ...) -> None: ...
 
+class ListChangesRequest(_message.Message):
+    __slots__ = ("prefix", "position", "skip_existing", "push_credit")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    SKIP_EXISTING_FIELD_NUMBER: _ClassVar[int]
+    PUSH_CREDIT_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    position: ChangePosition
+    skip_existing: bool
+    push_credit: int
+    def __init__(self, prefix: _Optional[str] = ..., position: _Optional[_Union[ChangePosition, _Mapping]] = ..., skip_existing: _Optional[bool] = ..., push_credit: _Optional[int] = ...) -> None: ...
+
+class ChangePosition(_message.Message):
+    __slots__ = ("first_hash", "last_hash", "next_version", "next_delete_version")
+    FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
+    LAST_HASH_FIELD_NUMBER: _ClassVar[int]
+    NEXT_VERSION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_DELETE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    first_hash: int
+    last_hash: int
+    next_version: int
+    next_delete_version: int
+    def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., next_version: _Optional[int] = ..., next_delete_version: _Optional[int] = ...) -> None: ...
+
+class ListChangesResponse(_message.Message):
+    __slots__ = ("changes", "position", "has_more", "deletes_missing")
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    HAS_MORE_FIELD_NUMBER: _ClassVar[int]
+    DELETES_MISSING_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[SessionChange]
+    position: ChangePosition
+    has_more: bool
+    deletes_missing: bool
+    def __init__(self, changes: _Optional[_Iterable[_Union[SessionChange, _Mapping]]] = ..., position: _Optional[_Union[ChangePosition, _Mapping]] = ..., has_more: _Optional[bool] = ..., deletes_missing: _Optional[bool] = ...) -> None: ...
+
 class Push(_message.Message):
-    __slots__ = ("ids", "read", "watch_prefix")
+    __slots__ = ("ids", "read", "watch_prefix", "list_changes")
     IDS_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
     WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    LIST_CHANGES_FIELD_NUMBER: _ClassVar[int]
     ids: _containers.RepeatedScalarFieldContainer[int]
     read: ReadResponse
     watch_prefix: WatchPrefixResponse
-    def __init__(self, ids: _Optional[_Iterable[int]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ...) -> None: ...
+    list_changes: ListChangesResponse
+    def __init__(self, ids: _Optional[_Iterable[int]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ..., list_changes: _Optional[_Union[ListChangesResponse, _Mapping]] = ...) -> None: ...
 
 class StatRequest(_message.Message):
     __slots__ = ("session_id",)
@@ -392,7 +430,7 @@ class FlushPartitionResponse(_message.Message):
     def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix", "token_name", "commit_v3", "delete_v2", "watch_prefix")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix", "token_name", "commit_v3", "delete_v2", "watch_prefix", "list_changes")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -411,6 +449,7 @@ class Request(_message.Message):
     COMMIT_V3_FIELD_NUMBER: _ClassVar[int]
     DELETE_V2_FIELD_NUMBER: _ClassVar[int]
     WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    LIST_CHANGES_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -429,7 +468,8 @@ class Request(_message.Message):
     commit_v3: CommitRequest
     delete_v2: DeleteRequest
     watch_prefix: WatchPrefixRequest
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ..., token_name: _Optional[str] = ..., commit_v3: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete_v2: _Optional[_Union[DeleteRequest, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixRequest, _Mapping]] = ...) -> None: ...
+    list_changes: ListChangesRequest
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ..., token_name: _Optional[str] = ..., commit_v3: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete_v2: _Optional[_Union[DeleteRequest, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixRequest, _Mapping]] = ..., list_changes: _Optional[_Union[ListChangesRequest, _Mapping]] = ...) -> None: ...
 
 class WriteAge(_message.Message):
     __slots__ = ("call_ms", "connection_ms")
@@ -450,7 +490,7 @@ class RequestBatch(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ..., canceled_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix", "withholds_credit", "watch_prefix", "is_subscribed")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix", "withholds_credit", "watch_prefix", "is_subscribed", "list_changes")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -463,6 +503,7 @@ class Response(_message.Message):
     WITHHOLDS_CREDIT_FIELD_NUMBER: _ClassVar[int]
     WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
     IS_SUBSCRIBED_FIELD_NUMBER: _ClassVar[int]
+    LIST_CHANGES_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitResponse
     delete: DeleteResponse
@@ -475,7 +516,8 @@ class Response(_message.Message):
     withholds_credit: bool
     watch_prefix: WatchPrefixResponse
     is_subscribed: bool
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixResponse, _Mapping]] = ..., withholds_credit: _Optional[bool] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ..., is_subscribed: _Optional[bool] = ...) -> None: ...
+    list_changes: ListChangesResponse
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixResponse, _Mapping]] = ..., withholds_credit: _Optional[bool] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ..., is_subscribed: _Optional[bool] = ..., list_changes: _Optional[_Union[ListChangesResponse, _Mapping]] = ...) -> None: ...
 
 class ResponseBatch(_message.Message):
     __slots__ = ("responses", "error", "routes", "announced_routes", "pushes", "ended_ids")
