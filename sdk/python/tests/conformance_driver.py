@@ -1,6 +1,7 @@
 """Runs the calls of the conformance suite. test/sdkconformance/doc.go describes the protocol."""
 
 import asyncio
+import contextlib
 import json
 import re
 import sys
@@ -17,6 +18,24 @@ async def call_writer(writer, call):
         await writer.flush()
     else:
         await writer.close_session(call["message"].encode())
+
+
+async def watch_session(client, call, messages):
+    options = {name: call[name] for name in ("cursor", "with_metadata", "with_truncations") if name in call}
+    async for page in client.watch(call["session"], timeout=call["timeout_ms"] / 1000, **options):
+        messages += [f"truncate {page.first_index}"] * page.truncated
+        messages += [] if page.metadata is None else [f"metadata {page.metadata.decode()}"]
+        messages += [message.decode() for message in page.messages]
+        messages += ["closed"] * (page.closed and not page.has_more)
+
+
+async def watch_prefix(client, call, messages):
+    options = {"skip_existing": call.get("skip_existing", False), "timeout": call["timeout_ms"] / 1000}
+    async with contextlib.aclosing(client.watch_prefix(call["session"], **options)) as pages:
+        async for page in pages:
+            messages += [f"{'deleted' if change.deleted else 'changed'} {change.session_id}" for change in page.changes]
+            if len(messages) >= call["limit"]:
+                return
 
 
 async def execute_call(client, call):
@@ -44,11 +63,15 @@ def get_error_code(error):
 
 
 async def print_result(client, call):
+    messages, result = [], {}
     try:
-        result = {"messages": await execute_call(client, call)}
+        if watch := {"watch": watch_session, "watch_prefix": watch_prefix}.get(call["operation"]):
+            await watch(client, call, messages)
+        else:
+            messages = await execute_call(client, call)
     except qcommit.QCommitError as error:
         result = {"error": get_error_code(error), "detail": str(error), "is_fenced": getattr(error, "is_fenced", False)}
-    print(json.dumps({"id": call["id"], **result}), flush=True)
+    print(json.dumps({"id": call["id"], "messages": messages, **result}), flush=True)
 
 
 async def main():
