@@ -149,3 +149,18 @@ return the Huffman codecs, for which Python has no decoder. That needs a request
 - The connection that fetches the partition map goes on to carry commits. Short reads share it, with a `size_limit`.
 - Of an import of 178 ms, grpclib took 41, asyncio 54 and protobuf 29. A private event loop for the blocking client was
   not built, because the libraries of an agent import asyncio anyway.
+
+## Writers and subscriptions
+
+A writer's buffer runs on its dispatcher's event loop, so that it needs no lock. A subscription is a call whose pushes wait in a deque, from which a
+consumer on any thread takes them. One process wrote and watched, in single runs on a busy machine:
+
+| Load | Messages/s | CPU per message and its delivery |
+| --- | --: | --: |
+| One `AsyncWriter`, 40 bytes | 254,000 | 3.9 us |
+| 500 writers at 20/s, so that nothing batches | 8,200 | 100 us |
+| One writer, 1 MiB of random bytes | 77 | 3.5 ms |
+| One blocking `Writer`, 40 bytes, without a watcher | 3,800 | |
+
+A blocking append waits for the I/O thread to accept it. Posting it without that wait would need a second, locked copy of the buffer's accounting
+and of its closed state. That was not built, because one model produces under 1,000 deltas a second.
