@@ -22,15 +22,17 @@ import (
 // replicas delay the syncs of the WAL and the release of the buffer.
 const maxCopiedBacklogSize = 256 << 20
 
-func (s *Scheduler) shouldFillCache() bool {
-	return s.node.DiskCache.IsEnabled() && !s.node.Scheduler.IsDiskBusy() &&
-		!s.congestion.isActive(s.host.Now()) && s.node.Budget.GetUsage().SpilledBytes <= maxCopiedBacklogSize
+// shouldFillCache is more often true for a leader. It serves the reads, and each commit that it does not copy costs
+// more processor time as a store call. A follower's copy only prepares for a failover, and yields to a high load.
+func (s *Scheduler) shouldFillCache(isLeading bool) bool {
+	return s.node.DiskCache.IsEnabled() && s.node.Budget.GetUsage().SpilledBytes <= maxCopiedBacklogSize &&
+		(isLeading || !s.node.Scheduler.IsDiskBusy() && !s.congestion.isActive(s.host.Now()))
 }
 
 // updatePinLimit lets followers keep entries in memory only while a cacheFill will use them.
 func (s *Scheduler) updatePinLimit() {
 	var limit int64
-	if s.shouldFillCache() {
+	if s.shouldFillCache(false) {
 		limit = s.node.PinLimit
 	}
 	s.node.Log.SetPinLimit(limit)
@@ -127,7 +129,7 @@ func (r *Replica) startCacheFill(sealIndex uint64) {
 	if fill.memtables[0].IsSpilled {
 		r.RequestWarming(queue.sealIndex) // Without findPreviousHead, a truncation drops the earlier messages.
 	}
-	if !r.scheduler.shouldFillCache() {
+	if !r.scheduler.shouldFillCache(r.state.Group.IsLeading()) {
 		r.discardCacheFill(fill.memtables[fill.copiedCount:]...)
 		return
 	}

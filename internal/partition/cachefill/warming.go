@@ -37,6 +37,7 @@ func (r *Replica) hasLastFlush(manifest *format.Manifest) bool {
 
 func (r *Replica) canStartWarmingStep() bool {
 	return r.NeedsWarming() && r.isReady() && r.hasLastFlush(r.state.Tree.Manifest()) &&
+		r.scheduler.shouldFillCache(r.state.Group.IsLeading()) &&
 		(r.warming.pass != nil || r.warming.gapEndIndex <= r.state.GetBufferStartIndex()+1)
 }
 
@@ -51,7 +52,8 @@ func (s *Scheduler) advanceCacheWarming() {
 			next = r
 		}
 	}
-	if next != nil && next.warming.dueAt <= s.host.Now() && s.shouldFillCache() && !s.node.IsFlushLate.Load() {
+	if next != nil && next.warming.dueAt <= s.host.Now() && !s.congestion.isActive(s.host.Now()) &&
+		!s.node.IsFlushLate.Load() {
 		next.startWarmingStep()
 	}
 }

@@ -46,7 +46,7 @@ const (
 	ScanRate = 4 << 20
 
 	// CacheFill runs at cacheFillFactor times the inflow of all replicas, so that its writes are nearly continuous. It
-	// doubles the writes of the disk, so it stops at an inflow of maxCacheFillInflow and leaves the disk to the WAL.
+	// doubles the writes of the disk, so followers stop at an inflow of maxCacheFillInflow, in favor of the WAL.
 	cacheFillFactor    = 2
 	maxCacheFillInflow = 150 << 20
 )
@@ -115,7 +115,7 @@ func (s *Scheduler) NewPacer(ctx context.Context, class Class) *Pacer {
 	return NewPacer(WithSchedule(ctx, NewSchedule(s.runtime, s.GetRate(class), NoDeadline)))
 }
 
-// IsDiskBusy reports whether the inflow is too high for the class CacheFill.
+// IsDiskBusy reports whether the inflow is too high for the CacheFill of followers.
 func (s *Scheduler) IsDiskBusy() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -50,6 +50,7 @@ type warmingStep struct {
 	runs   []RunReader
 	loader *Loader
 	writer *commitcache.Writer
+	pacer  *pacing.Pacer
 	size   int64
 }
 
@@ -82,12 +83,12 @@ func (t *Tree) openNewestRuns(size int64) (runs []RunReader) {
 func (s *warmingStep) copySessions(ctx context.Context) error {
 	options := &s.tree.store.options
 	minUpdateTime := options.Runtime.Now().Add(-min(liveSessionAge, options.DiskCache.GetMaxAge())).UnixMicro()
-	pacer := options.Scheduler.NewPacer(ctx, pacing.Warming)
+	s.pacer = options.Scheduler.NewPacer(ctx, pacing.Warming)
 	sessions := NewSessionIterator(s.runs, keyspace.GetRange(s.tree.manifest), s.afterSessionID+"\x00")
 	for s.size < warmingStepSize && sessions.Next() {
 		s.afterSessionID = sessions.ID
 		s.size += visitCost
-		pacer.CountBytes(visitCost)
+		s.pacer.CountBytes(visitCost)
 		if sessions.Head.UpdateTime < minUpdateTime {
 			continue
 		}
@@ -142,6 +143,7 @@ func (s *warmingStep) queueMissingExtents(ctx context.Context, session *SessionI
 // It skips a damaged extent, which the scrub reports.
 func (s *warmingStep) copyExtent(reader *sessionReader, extent format.Extent, data []byte) {
 	commits, err := format.DecodeLiveCommits(nil, data, extent, reader.sessionHash, reader.low)
+	s.pacer.CountBytes(commitOverhead * len(commits)) // A packed extent takes far longer than its length suggests.
 	isCached := func(commit format.Commit) bool {
 		return reader.onDisk.ContainsMessages(commit.FirstIndex, commit.GetNextIndex())
 	}
