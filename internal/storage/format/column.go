@@ -81,18 +81,30 @@ func (r *columnReader) readBits(count int) (value uint64) {
 	return value
 }
 
+// readZeros reads up to and including the next one, and returns the number of zeros.
+func (r *columnReader) readZeros() (count int) {
+	for r.pending == 0 {
+		if len(r.data) == 0 {
+			r.isInvalid = true
+			return 0
+		}
+		count += r.pendingCount
+		r.pending, r.pendingCount, r.data = uint64(r.data[0]), 8, r.data[1:]
+	}
+	zeroCount := bits.TrailingZeros64(r.pending)
+	r.pending, r.pendingCount = r.pending>>(zeroCount+1), r.pendingCount-zeroCount-1
+	return count + zeroCount
+}
+
 // readColumn appends count values to values, or fewer if the column is invalid.
 func (r *columnReader) readColumn(values []uint64, count int64) []uint64 {
 	width := int(r.readBits(widthBitCount))
 	for ; count > 0 && !r.isInvalid; count-- {
-		excessCount := 0
-		for r.readBits(1) == 0 && !r.isInvalid {
-			excessCount++
-			r.isInvalid = width+excessCount > 64
-		}
+		excessCount := r.readZeros()
+		r.isInvalid = r.isInvalid || width+excessCount > 64
 		if excessCount == 0 {
 			values = append(values, r.readBits(width))
-		} else {
+		} else if !r.isInvalid {
 			lowCount := width + excessCount - 1
 			values = append(values, 1<<lowCount|r.readBits(lowCount))
 		}

@@ -59,6 +59,9 @@ func DecodeExtent(commits []Commit, data []byte, extent Extent, seed, low uint64
 		return nil, fmt.Errorf("%w at offset %d: the checksum differs", ErrCorruptExtent, extent.Offset)
 	}
 	if size > 0 && data[0] == packedMarker {
+		if low >= extent.NextIndex {
+			return commits, nil // The caller only verifies the checksum.
+		}
 		commits, isValid := unpackCommits(commits, data[1:size], extent, low)
 		if !isValid {
 			return nil, fmt.Errorf("%w at offset %d: its packed commits lack some of the messages %d to %d",

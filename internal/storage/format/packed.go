@@ -31,7 +31,9 @@ const (
 	// Compressing larger ones again would cost much time, because they hold most bytes of ordinary sessions.
 	maxSmallCommitSize  = 2048
 	maxSmallMessageSize = 256
-	// An extent is packed if minSmallCommitCount small commits take at least 1/minSmallShareDivisor of it.
+	// An extent is packed if it has minSmallCommitCount small commits, and smallCountFactor for each other one, and
+	// they take at least 1/minSmallShareDivisor of it.
+	smallCountFactor     = 3
 	minSmallCommitCount  = 4
 	minSmallShareDivisor = 4
 	// maxPackedContentSize bounds the memory for the small messages of one extent.
@@ -112,7 +114,8 @@ func (p *packer) readPlainCommits(plain []byte) bool {
 		}
 		p.commits = append(p.commits, commit)
 	}
-	return smallCount >= minSmallCommitCount && minSmallShareDivisor*smallSize >= len(plain)
+	return smallCount >= max(minSmallCommitCount, smallCountFactor*(len(p.commits)-smallCount)) &&
+		minSmallShareDivisor*smallSize >= len(plain)
 }
 
 // splitCommits fills shapes, lengths, kept and content.
