@@ -82,6 +82,8 @@ type Settings struct {
 
 	// MemoryCacheSize is divided among unflushed entries, flushed commits and index pages.
 	MemoryCacheSize int64
+	// SpareMemorySize is the memory that the node could use beyond all else that it needs. The indexes take a part.
+	SpareMemorySize int64
 	// DiskCacheSize is an upper bound. The cache takes at most a quarter of the space that nothing else uses.
 	DiskCacheSize int64
 	// SegmentSize is the size of WAL segments, or 0 for the log's default.
@@ -96,6 +98,13 @@ type Settings struct {
 	Layout tree.Layout
 }
 
+const (
+	minDiskCacheIndexSize = 64 << 20
+	// maxExtraFilterCacheSize suffices for a node that leads 100 million sessions, or 100,000 commits/s with the
+	// callers' own commit IDs.
+	maxExtraFilterCacheSize = 320 << 20
+)
+
 // GetDefaultSettings returns the settings for production.
 func GetDefaultSettings() Settings {
 	return Settings{
@@ -107,6 +116,17 @@ func GetDefaultSettings() Settings {
 
 // GetObjectCacheSize returns the part of MemoryCacheSize for flushed commits, which is outside the Go heap.
 func (s Settings) GetObjectCacheSize() int64 { return s.MemoryCacheSize / 7 * 3 }
+
+// GetDiskCacheIndexSize returns the bound of that index, which is outside the Go heap. A 64th of the cache is enough
+// for records of 1 KB.
+func (s Settings) GetDiskCacheIndexSize() int64 {
+	return max(minDiskCacheIndexSize, min(s.SpareMemorySize/2, s.DiskCacheSize/64))
+}
+
+// getFilterCacheSize returns the bound of the Bloom filters in memory.
+func (s Settings) getFilterCacheSize() int64 {
+	return s.MemoryCacheSize/14 + min(s.SpareMemorySize/8, maxExtraFilterCacheSize)
+}
 
 // Validate checks the settings that the command line exposes, and names their flags.
 func (s Settings) Validate() error {

@@ -168,7 +168,7 @@ func (n *Node) open() (err error) {
 		MayPackExtents: func() bool { return n.formats.IsActive(clusterformat.PackedExtents) },
 		Layout:         c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7,
-		Logger: c.Logger, Registerer: c.Registerer,
+		FilterCacheSize: c.getFilterCacheSize(), Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err != nil {
 		return err
@@ -231,6 +231,7 @@ func (n *Node) openCaches(store objstore.Store) (err error) {
 	n.diskCache = commitcache.Open(commitcache.Options{
 		Runtime: c.Runtime, Scheduler: n.scheduler, FS: c.FS, Logger: c.Logger, Registerer: c.Registerer,
 		NodeID: n.host.NodeID(), MaxSize: c.DiskCacheSize, MaxAge: n.getEraseInterval(),
+		MaxIndexSize: c.GetDiskCacheIndexSize(),
 	})
 	return nil
 }

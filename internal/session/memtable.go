@@ -42,7 +42,7 @@ func newIndexedRecord(entryIndex uint64, r *Record) IndexedRecord {
 // Memtable indexes the committed writes of the log entries after StartIndex, up to the next seal.
 //
 // sessionIDs, metadata, extensions and records only grow, and their elements never change, so another task may keep
-// reading a copy of those lists. In a sealed memtable only dedupIndex changes.
+// reading a copy of those lists. In a sealed memtable only dedupIndex and dedupFilter change.
 type Memtable struct {
 	StartIndex uint64
 	// SealIndex is 0 while the memtable is active.
@@ -70,6 +70,7 @@ type Memtable struct {
 	// dedupIndex covers the first dedupIndexedCount records. It is built only when a lookup needs it.
 	dedupIndex         map[[16]byte]int32
 	dedupIndexedCount  int32
+	dedupFilter        dedupFilter
 	CommitIDTimes      format.CommitIDTimes
 	OldestCommitTime   int64
 	HasOpaqueCommitIDs bool
@@ -202,6 +203,9 @@ func (m *Memtable) FindChain(key Key) (Chain, bool) {
 func (m *Memtable) findDedupRecord(key Key, dedupKey [16]byte, commitIDTime int64) (format.DedupRecord, bool) {
 	const maxWalkLength = 64
 	if commitIDTime > m.CommitIDTimes.Max || commitIDTime == 0 && !m.HasOpaqueCommitIDs {
+		return format.DedupRecord{}, false
+	}
+	if commitIDTime == 0 && !m.dedupFilter.mayContainKey(&m.records, &dedupKey) {
 		return format.DedupRecord{}, false
 	}
 	slot := m.sessions.find(key)

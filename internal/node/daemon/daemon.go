@@ -97,7 +97,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
-	goruntime.ApplyPolicy(options.planMemory(goruntime.GetCgroupLimit()))
+	goruntime.ApplyPolicy(options.planMemory(goruntime.GetCgroupLimit(), goruntime.GetSystemMemorySize()))
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
 	coreCount := goruntime.ReserveProcessors()
 	options.ShardCount = cmp.Or(options.ShardCount, getDefaultShardCount(coreCount))

@@ -16,10 +16,11 @@ type Buffer struct{ Data []byte }
 
 // NewBufferPool returns a pool of buffers of size bytes. A new buffer is zeroed.
 func NewBufferPool(size int) *Pool[Buffer] {
-	return New(func() *Buffer { return newBuffer(size) })
+	return New(func() *Buffer { return NewBuffer(size) })
 }
 
-func newBuffer(size int) *Buffer {
+// NewBuffer returns size zeroed bytes.
+func NewBuffer(size int) *Buffer {
 	if size < minMappedSize {
 		return &Buffer{make([]byte, size)}
 	}

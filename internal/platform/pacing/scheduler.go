@@ -46,7 +46,7 @@ const (
 	ScanRate = 4 << 20
 
 	// CacheFill runs at cacheFillFactor times the inflow of all replicas, so that its writes are nearly continuous. It
-	// doubles the writes of the disk, so followers stop at an inflow of maxCacheFillInflow, in favor of the WAL.
+	// doubles the writes of the disk, so followers stop at an inflow of maxCacheFillInflow.
 	cacheFillFactor    = 2
 	maxCacheFillInflow = 150 << 20
 )

@@ -248,8 +248,10 @@ func TestSizeFollowsLimitAndFreeSpace(t *testing.T) {
 		}
 		f.disk.SetCapacity(1 << 30)
 		f.writeSessions("b", 200)
-		if used := f.disk.GetUsedBytes(); used > testMaxSize || !f.isReadable("b176") || len(f.index.sessions) > 70 {
-			f.t.Errorf("the cache has %d bytes and %d sessions, expected the newest MiB", used, len(f.index.sessions))
+		if used := f.disk.GetUsedBytes(); used > testMaxSize || !f.isReadable("b176") ||
+			f.index.slots.countValues() > 70 {
+			f.t.Errorf("the cache has %d bytes and %d sessions, expected the newest MiB",
+				used, f.index.slots.countValues())
 		}
 		f.disk.SetCapacity(2 << 20)
 		time.Sleep(2 * maintenanceInterval)
@@ -293,8 +295,8 @@ func TestMaxAgeHoldsAcrossRestartsAndReuseOfFiles(t *testing.T) {
 		f.disk.Crash()
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		if files := f.disk.ListFiles(); len(files) > 0 || len(f.index.sessions) > 0 {
-			f.t.Errorf("the files %v and %d sessions remain", files, len(f.index.sessions))
+		if files := f.disk.ListFiles(); len(files) > 0 || f.index.slots.countValues() > 0 {
+			f.t.Errorf("the files %v and %d sessions remain", files, f.index.slots.countValues())
 		}
 	})
 }

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// sessionOverhead is the memory of an indexedSession and of its map element.
-	sessionOverhead = 128
+	// sessionOverhead is the memory of an indexedSession and of its bucket.
+	sessionOverhead = 100
 	// rootSession closes the circular list of sessions. Its newer session is the oldest one.
 	rootSession = 0
 )
@@ -18,25 +18,23 @@ type indexedSession struct {
 	rewrite Rewrite
 	extents extentList
 	// updatePosition is that of the newest directory entry.
-	updatePosition uint64
-	older, newer   uint32
+	updatePosition             uint64
+	older, newer, nextInBucket uint32
 }
 
 // sessionIndex maps sessions to their extents. Above maxSize it drops the sessions that were written least recently.
 // It holds no pointer per session, because commits are slower for as long as the garbage collector marks.
 type sessionIndex struct {
-	sessions map[sessionKey]uint32 // indexes in slots
-	slots    slab[indexedSession]
-	blocks   extentStore
-	maxSize  int64
+	slots   sessionTable
+	blocks  extentStore
+	maxSize int64
 	// minPosition is the start of the oldest file.
 	minPosition uint64
 }
 
 func newSessionIndex(maxSize int64) sessionIndex {
 	return sessionIndex{
-		sessions: map[sessionKey]uint32{}, slots: newSlab[indexedSession](),
-		blocks: extentStore{newSlab[extentBlock]()}, maxSize: maxSize,
+		slots: newSessionTable(), blocks: extentStore{newSlab[extentBlock]()}, maxSize: maxSize,
 	}
 }
 
@@ -46,7 +44,7 @@ func (x *sessionIndex) getSize() int64 {
 
 // findSession returns nil if the index does not have key.
 func (x *sessionIndex) findSession(key sessionKey) *indexedSession {
-	if slot, isFound := x.sessions[key]; isFound {
+	if slot := x.slots.findSlot(key); slot != 0 {
 		return x.slots.getValue(slot)
 	}
 	return nil
@@ -84,8 +82,8 @@ func limitToKeptMessages(entry *directoryEntry, rewrite Rewrite) bool {
 
 // addEntry also takes entries of older rewrite versions, which a download can deliver after a truncation.
 func (x *sessionIndex) addEntry(entry directoryEntry, position uint64) {
-	slot, isFound := x.sessions[entry.key]
-	if isFound {
+	slot := x.slots.findSlot(entry.key)
+	if slot != 0 {
 		current := x.slots.getValue(slot).rewrite
 		if entry.Version < current.Version {
 			hasKeptMessages := limitToKeptMessages(&entry, current)
@@ -95,12 +93,11 @@ func (x *sessionIndex) addEntry(entry directoryEntry, position uint64) {
 		}
 		x.unlinkSession(slot)
 	} else {
-		slot = x.slots.allocateValue()
-		x.sessions[entry.key] = slot
+		slot = x.slots.addSession(entry.key)
 	}
 	x.linkNewestSession(slot)
 	session := x.slots.getValue(slot)
-	session.key, session.updatePosition = entry.key, position
+	session.updatePosition = position
 	if entry.Version > session.rewrite.Version {
 		x.applyRewrite(session, entry.Rewrite)
 	}
@@ -159,8 +156,7 @@ func (x *sessionIndex) evictSessions() {
 			return
 		}
 		x.unlinkSession(slot)
-		delete(x.sessions, oldest.key)
 		x.blocks.setExtents(&oldest.extents, nil)
-		x.slots.freeValue(slot)
+		x.slots.removeSession(slot)
 	}
 }

@@ -1,16 +1,36 @@
 package commitcache
 
-const slabChunkLength = 512
+import (
+	"unsafe"
 
-// slab allocates values that are addressed by index. If T has no pointer, the garbage collector does not scan them.
+	"github.com/qcommit/qcommit/internal/platform/mempool"
+)
+
+// slabChunkLength makes a chunk large enough to be mapped by itself.
+const slabChunkLength = 16 << 10
+
+// slab allocates values that are addressed by index. T must have no pointer, because the values are outside the Go
+// heap, where they neither take the room of garbage nor make the collector run more often.
 // Index 0 is never allocated, so it can stand for none.
 type slab[T any] struct {
-	chunks      []*[slabChunkLength]T
+	chunks []*[slabChunkLength]T
+	// buffers keeps the memory of chunks mapped.
+	buffers     []*mempool.Buffer
 	lastIndex   uint32
 	freeIndexes []uint32
 }
 
-func newSlab[T any]() slab[T] { return slab[T]{chunks: []*[slabChunkLength]T{{}}} }
+func newSlab[T any]() (s slab[T]) {
+	s.addChunk()
+	return s
+}
+
+func (s *slab[T]) addChunk() {
+	var chunk *[slabChunkLength]T
+	buffer := mempool.NewBuffer(int(unsafe.Sizeof(*chunk)))
+	chunk = (*[slabChunkLength]T)(unsafe.Pointer(&buffer.Data[0]))
+	s.chunks, s.buffers = append(s.chunks, chunk), append(s.buffers, buffer)
+}
 
 func (s *slab[T]) getValue(index uint32) *T {
 	return &s.chunks[index/slabChunkLength][index%slabChunkLength]
@@ -25,7 +45,7 @@ func (s *slab[T]) allocateValue() uint32 {
 	}
 	s.lastIndex++
 	if s.lastIndex%slabChunkLength == 0 {
-		s.chunks = append(s.chunks, new([slabChunkLength]T))
+		s.addChunk()
 	}
 	return s.lastIndex
 }

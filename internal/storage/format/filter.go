@@ -3,6 +3,8 @@ package format
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 )
 
 // A filter is a split-block Bloom filter: a key sets one bit in each of the eight words of one block,
@@ -11,7 +13,6 @@ import (
 const (
 	filterBlockSize      = 32
 	filterKeysPerBlock   = 16
-	filterWordSize       = 4
 	maxBufferedHashCount = 1 << 18
 )
 
@@ -22,26 +23,49 @@ func mixBits(value uint64) uint64 {
 	return value ^ value>>31
 }
 
-// locateFilterBits returns the offset of the block of hash, and 5 bits per word that select its bits.
-func locateFilterBits(hash uint64, blockCount int64) (offset int64, selectors uint64) {
-	mixed := mixBits(hash)
-	blockIndex, _ := bits.Mul64(mixed, uint64(blockCount))
-	return int64(blockIndex) * filterBlockSize, mixBits(mixed)
+// FilterProbe is a hash in the form that tests many filters in memory fastest.
+type FilterProbe struct {
+	Hash, mixed uint64
+	// masks holds the bits of the hash in any block, two words at a time.
+	masks [filterBlockSize / 8]uint64
 }
 
-func testFilterBits(block []byte, selectors uint64) bool {
-	for offset := 0; offset < filterBlockSize; offset, selectors = offset+filterWordSize, selectors>>5 {
-		if binary.LittleEndian.Uint32(block[offset:])&(1<<(selectors&31)) == 0 {
-			return false
-		}
+// NewFilterProbe returns the probe of hash.
+func NewFilterProbe(hash uint64) FilterProbe {
+	probe := FilterProbe{Hash: hash, mixed: mixBits(hash)}
+	selectors := mixBits(probe.mixed) // 5 bits for each word
+	for index := range probe.masks {
+		probe.masks[index], selectors = 1<<(selectors&31)|1<<(32+selectors>>5&31), selectors>>10
 	}
-	return true
+	return probe
 }
+
+// TestFilter is Cursor.TestFilter for the result of ReadFilter.
+func (p *FilterProbe) TestFilter(filter []byte) bool {
+	return p.testBlock((*[filterBlockSize]byte)(filter[p.locateBlock(int64(len(filter)/filterBlockSize)):]))
+}
+
+// locateBlock returns the offset of the probe's block in a filter.
+func (p *FilterProbe) locateBlock(blockCount int64) int64 {
+	blockIndex, _ := bits.Mul64(p.mixed, uint64(blockCount))
+	return int64(blockIndex) * filterBlockSize
+}
+
+// testBlock has no branch, whose misprediction would keep the processor from starting the next filter's cache miss.
+func (p *FilterProbe) testBlock(block *[filterBlockSize]byte) bool {
+	order := binary.LittleEndian
+	return p.masks[0]&^order.Uint64(block[0:])|p.masks[1]&^order.Uint64(block[8:])|
+		p.masks[2]&^order.Uint64(block[16:])|p.masks[3]&^order.Uint64(block[24:]) == 0
+}
+
+// GetFilterSize returns the size of the result of ReadFilter.
+func GetFilterSize(table *formatpb.IndexTable) int64 { return table.FilterBlockCount * filterBlockSize }
 
 // filterBuilder buffers hashes so that the filter gets its exact size. With many keys and a known
 // upper bound, it sizes the filter by that bound instead and holds 2 bytes per key.
 type filterBuilder struct {
 	maxKeyCount int64 // 0 if unknown
+	sizeShift   int
 	hashes      []uint64
 	blocks      []byte
 }
@@ -54,14 +78,20 @@ func (b *filterBuilder) addHash(hash uint64) {
 		}
 		return
 	}
-	offset, selectors := locateFilterBits(hash, int64(len(b.blocks)/filterBlockSize))
-	for end := offset + filterBlockSize; offset < end; offset, selectors = offset+filterWordSize, selectors>>5 {
-		b.blocks[offset+int64(selectors&31>>3)] |= 1 << (selectors & 7)
+	AddFilterHash(b.blocks, hash)
+}
+
+// AddFilterHash adds hash to a filter, whose size is a sum of results of GetFilterSize.
+func AddFilterHash(filter []byte, hash uint64) {
+	probe := NewFilterProbe(hash)
+	block := filter[probe.locateBlock(int64(len(filter)/filterBlockSize)):]
+	for index, mask := range probe.masks {
+		binary.LittleEndian.PutUint64(block[8*index:], binary.LittleEndian.Uint64(block[8*index:])|mask)
 	}
 }
 
 func (b *filterBuilder) allocateBlocks(keyCount int64) {
-	b.blocks = make([]byte, (keyCount/filterKeysPerBlock+1)*filterBlockSize)
+	b.blocks = make([]byte, (keyCount<<b.sizeShift/filterKeysPerBlock+1)*filterBlockSize)
 	for _, hash := range b.hashes {
 		b.addHash(hash)
 	}

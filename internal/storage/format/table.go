@@ -35,6 +35,9 @@ func NewTableWriter(file *FileWriter, maxKeyCount int64) *TableWriter {
 	return &TableWriter{file: file, levels: []*blockBuilder{{}}, filter: filterBuilder{maxKeyCount: maxKeyCount}}
 }
 
+// DoubleFilterSize lowers the filter's false positives to 0.003%. It precedes the first entry.
+func (w *TableWriter) DoubleFilterSize() { w.filter.sizeShift = 1 }
+
 // IsEmpty reports whether the table has no entry.
 func (w *TableWriter) IsEmpty() bool { return w.entryCount == 0 }
 
@@ -120,12 +123,9 @@ func (c *Cursor) Find(key []byte, hash uint64) bool {
 
 // TestFilter reports whether the table may have a key with hash.
 func (c *Cursor) TestFilter(hash uint64) bool {
-	offset, selectors := locateFilterBits(hash, c.table.FilterBlockCount)
-	c.Err = c.reader.ReadContent(c.filter[:], c.table.FilterOffset+offset)
-	if c.Err != nil {
-		return false
-	}
-	return testFilterBits(c.filter[:], selectors)
+	probe := NewFilterProbe(hash)
+	c.Err = c.reader.ReadContent(c.filter[:], c.table.FilterOffset+probe.locateBlock(c.table.FilterBlockCount))
+	return c.Err == nil && probe.testBlock(&c.filter)
 }
 
 // Seek moves to the first key that is not less than key, and reports whether there is one.

@@ -151,8 +151,7 @@ func TestFilterHasFewFalsePositivesInANarrowHashRange(t *testing.T) {
 		}
 		filter, positiveCount := builder.finishFilter(), 0
 		for key := range uint64(2 * keyCount) {
-			offset, selectors := locateFilterBits(prefix|key, int64(len(filter)/filterBlockSize))
-			if testFilterBits(filter[offset:], selectors) {
+			if probe := NewFilterProbe(prefix | key); probe.TestFilter(filter) {
 				positiveCount++
 			} else if key < keyCount {
 				t.Fatalf("the filter lacks key %d", key)

@@ -20,7 +20,7 @@ func VerifyFile(reader ContentReader, file *formatpb.IndexFile) error {
 
 // ReadFilter returns all blocks of the filter of table.
 func ReadFilter(reader ContentReader, table *formatpb.IndexTable) ([]byte, error) {
-	filter := make([]byte, table.FilterBlockCount*filterBlockSize)
+	filter := make([]byte, GetFilterSize(table))
 	return filter, reader.ReadContent(filter, table.FilterOffset)
 }
 
@@ -46,8 +46,7 @@ func VerifyTable(
 		if bytes.Compare(cursor.Key, previousKey) < 0 {
 			return newCorruptionError("key %q does not sort after %q", cursor.Key, previousKey)
 		}
-		offset, selectors := locateFilterBits(hash, table.FilterBlockCount)
-		if !testFilterBits(filter[offset:], selectors) {
+		if probe := NewFilterProbe(hash); !probe.TestFilter(filter) {
 			return newCorruptionError("the filter lacks key %q", cursor.Key)
 		}
 		previousKey, entryCount = append(previousKey[:0], cursor.Key...), entryCount+1

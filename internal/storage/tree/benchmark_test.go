@@ -24,19 +24,19 @@ type discardStore struct{ objstore.Store }
 
 func (discardStore) Put(context.Context, string, []byte) error { return nil }
 
-func requireNoError(b *testing.B, err error) {
+func requireNoError(b testing.TB, err error) {
 	b.Helper()
 	if err != nil {
 		b.Fatal(err)
 	}
 }
 
-func newBenchmarkStore(b *testing.B) *IndexStore {
+func newBenchmarkStore(b testing.TB) *IndexStore {
 	directory, err := disk.OpenDirectory(b.TempDir())
 	requireNoError(b, err)
 	options := Options{
 		Runtime: sched.NewSystemRuntime(), FS: directory, Store: discardStore{}, IndexCacheSize: 64 << 20,
-		Logger: slog.Default(),
+		FilterCacheSize: 288 << 20, Logger: slog.Default(),
 	}
 	options.Cache, err = cache.New(cache.Options{Runtime: options.Runtime, Store: options.Store, MemorySize: 32 << 20})
 	requireNoError(b, err)

@@ -97,8 +97,9 @@ func (t *Tree) PrefetchFilters(miss *PageMissError, sessionHash keyspace.Session
 		return
 	}
 	reads := sched.NewGroup(t.store.options.Runtime, filterReadCount)
-	for _, reader := range t.runs {
-		if reader.Run.File.Size > largeSize && !reader.Content.(cachedReader).file.isOnlyInBucket() {
+	for runIndex, reader := range t.runs {
+		isResident := t.sessionFilters[runIndex].resident.Load() != nil
+		if !isResident && reader.Run.File.Size > largeSize && !reader.Content.(cachedReader).file.isOnlyInBucket() {
 			reads.Go(func() error {
 				var cursor format.Cursor
 				cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)

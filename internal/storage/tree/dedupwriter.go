@@ -25,15 +25,20 @@ func (s *IndexStore) writeDedupFile(ctx context.Context, job *Job, input *FlushI
 // writeDedupSection returns the section without its File.
 func (w *runWriter) writeDedupSection(input *FlushInput) *formatpb.DedupSection {
 	return &formatpb.DedupSection{
-		Records: w.writeDedupTable(input.Dedup), MaxCommitIdTime: input.MaxCommitIDTime,
+		Records: w.writeDedupTable(input), MaxCommitIdTime: input.MaxCommitIDTime,
 		HasOpaqueCommitIds: input.HasOpaqueCommitIDs, HasOwnFile: input.HasOwnDedupFile,
 		OldestDeleteTime: new(input.OldestDeleteTime), CommitIdTimeGaps: input.CommitIDTimeGaps,
 	}
 }
 
-func (w *runWriter) writeDedupTable(records []format.DedupRecord) *formatpb.IndexTable {
+func (w *runWriter) writeDedupTable(input *FlushInput) *formatpb.IndexTable {
+	records := input.Dedup
 	SortDedupRecords(records, 0, w.pacer)
 	table := format.NewTableWriter(w.file, int64(len(records)))
+	if input.HasOpaqueCommitIDs {
+		// Each such commit tests over 100 sections, and a false positive reads the disk.
+		table.DoubleFilterSize()
+	}
 	for index := range records {
 		record := &records[index]
 		w.value = format.AppendDedupValue(w.value[:0], *record)

@@ -47,6 +47,7 @@ type localFile struct {
 	isOnlyCopy bool
 	isDamaged  atomic.Bool
 
+	filters        []*tableFilter
 	referenceCount int
 	expiresAt      time.Duration
 	// retiredReferenceCount is the part of referenceCount that belongs to retired trees.

@@ -132,6 +132,7 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 		options.maxUploadCount, options.maxUploadMemorySize = urgentUploadCount, urgentUploadMemorySize
 	}
 	for runIndex, reader := range input.Runs {
+		options.flushCount += reader.Run.FlushCount
 		options.maxSessionCount += reader.Run.Sessions.EntryCount
 		options.encrypts = options.encrypts || reader.Run.HasSegments
 		options.hasMetadata = options.hasMetadata || reader.Run.HasMetadata

@@ -69,11 +69,6 @@ func openHashCursors(runs []RunReader, firstHash uint64) (cursors []*hashCursor,
 
 // mergeRequests writes the unexpired requests of the partition's range. It holds those of one session.
 func (m *merger) mergeRequests() error {
-	var flushCount uint32
-	for _, reader := range m.Runs {
-		flushCount += reader.Run.FlushCount
-	}
-	m.writer.omitsDigestFilter = flushCount > maxDigestFilterFlushCount
 	newerCursors, err := openRemovalCursors(m.NewerRuns, m.Manifest.FirstHash)
 	if err != nil {
 		return err

@@ -11,10 +11,6 @@ import (
 // requestsPerValue bounds the requests that one lookup decodes in each run.
 const requestsPerValue = 32
 
-// maxDigestFilterFlushCount limits the digests in filters to the recent runs, most of which have each
-// active session. A larger filter would miss the page cache at each lookup, unlike one session's values.
-const maxDigestFilterFlushCount = 64
-
 // addRequests appends a session, whose hash exceeds all earlier ones, to the request and removal tables.
 func (w *runWriter) addRequests(session format.SessionRequests) {
 	var key [format.RequestKeySize]byte
@@ -32,7 +28,7 @@ func (w *runWriter) addRequests(session format.SessionRequests) {
 		w.requests.AddEntry(format.AppendRequestKey(key[:0], hash, requests[len(requests)-1].Digest), w.value,
 			uint64(hash))
 	}
-	if !w.omitsDigestFilter {
+	if w.flushCount <= maxRecentFlushCount {
 		for _, request := range session.Requests {
 			w.requests.AddFilterHash(request.Digest)
 		}

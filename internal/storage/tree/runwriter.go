@@ -27,6 +27,10 @@ const (
 	maxBufferOverhead = 32
 	// commitOverhead bounds the encoding of a commit without its payload, and an extent's checksum.
 	commitOverhead = 64
+	// A run of up to maxRecentFlushCount flushes is recent. Most runs are, but they hold few of the sessions, so their
+	// filters get more bits: a false positive for a new session reads the disk. Their request filters also have the
+	// digests, because most of them have each active session.
+	maxRecentFlushCount = 64
 	// entryCost and comparisonCost are the time of those steps, as bytes copied.
 	entryCost, comparisonCost = 256, 32
 )
@@ -39,6 +43,8 @@ var (
 type writerOptions struct {
 	// maxSessionCount is 0 if it is unknown.
 	maxSessionCount int64
+	// flushCount is that of the inputs of a merge.
+	flushCount uint32
 	// These are 0 if only the node's upload memory bounds the concurrent uploads.
 	maxUploadCount      int
 	maxUploadMemorySize int64
@@ -76,8 +82,6 @@ type runWriter struct {
 	sessions *format.TableWriter
 	requests *format.TableWriter
 	removals *format.TableWriter
-	// omitsDigestFilter is true for a run of more than maxDigestFilterFlushCount flushes.
-	omitsDigestFilter bool
 
 	// bypassesMemoryCache keeps commits that the disk cache already has from displacing the newest flushes.
 	bypassesMemoryCache bool
@@ -111,6 +115,9 @@ func (s *IndexStore) newRunWriter(ctx context.Context, job *Job, options writerO
 	w.file = format.NewFileWriter(w.local.id, format.GetRunsVersion(w.newRun()), w.acquirePartBuffer, w.storePart)
 	w.sessions = format.NewTableWriter(w.file, w.maxSessionCount)
 	w.requests = format.NewTableWriter(w.file, 0)
+	if w.flushCount <= maxRecentFlushCount {
+		w.sessions.DoubleFilterSize()
+	}
 	w.removals = format.NewTableWriter(w.file, 0)
 	return w
 }
@@ -288,7 +295,7 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	run.Sessions, run.ObjectCount, run.LiveBytes = w.sessions.Finish(), int64(len(w.objects)), w.liveBytes
 	run.EarliestTtlDeadline = w.earliestTTLDeadline
 	run.Requests = finishOptionalTable(w.requests)
-	run.HasDigestFilter = run.Requests != nil && !w.omitsDigestFilter
+	run.HasDigestFilter = run.Requests != nil && w.flushCount <= maxRecentFlushCount
 	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
 	listWriters(run, w.objects, func(format.ObjectID) bool { return true })

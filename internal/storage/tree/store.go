@@ -53,8 +53,10 @@ type Options struct {
 	ReadPeerCaches commitcache.ReadFunc
 	// IndexCacheSize bounds the index pages in memory.
 	IndexCacheSize int64
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// FilterCacheSize bounds the whole Bloom filters in memory. The others are read through the index pages.
+	FilterCacheSize int64
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 	// ReadFromPeers, unless nil, supplies the index files that are damaged in the bucket.
 	ReadFromPeers PeerReadFunc
 	Layout        Layout
@@ -75,6 +77,7 @@ type IndexStore struct {
 	cancel        context.CancelFunc
 	repairs       *sched.Group
 	pages         *pageCache
+	filters       filterCache
 	handles       *disk.HandleCache
 	unusable      unusableFiles
 	uploadMemory  *sched.Semaphore
@@ -93,7 +96,7 @@ type IndexStore struct {
 	// erasedUntil is the result of GetErasedUntil.
 	erasedUntil atomic.Int64
 
-	mutex sync.Mutex // guards files, and each file's references and expiry
+	mutex sync.Mutex // guards files, and each file's filters, references and expiry
 	files map[string]*localFile
 }
 
@@ -120,6 +123,10 @@ func NewIndexStore(options Options) (*IndexStore, error) {
 		promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_cache_warming_bytes_total", Help: "Bytes downloaded to close gaps in the disk cache.",
 		}))
+	s.filters.maxSize, s.filters.loading = options.FilterCacheSize, sched.NewSemaphore(options.Runtime, 1)
+	promauto.With(options.Registerer).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "qcommit_index_filter_bytes", Help: "Size of the Bloom filters in memory."},
+		func() float64 { return float64(s.filters.getSize()) })
 	s.unusable.contents = map[*fileContent]bool{}
 	s.handles = disk.NewHandleCache(options.FS, maxIdleHandleCount)
 	s.backgroundDownloads = sched.NewSemaphore(options.Runtime, downloadCount)
@@ -214,11 +221,11 @@ func (s *IndexStore) openTree(ctx context.Context, manifest *format.Manifest, ma
 		tree.runs = append(tree.runs, RunReader{run, cachedReader{files[format.GetFileID(run.File)], run.File, nil}})
 	}
 	for _, section := range manifest.DedupSections {
-		tree.dedupReaders = append(tree.dedupReaders, cachedReader{
-			files[format.GetFileID(section.File)], section.File, nil,
-		})
+		file := files[format.GetFileID(section.File)]
+		tree.dedupReaders = append(tree.dedupReaders, cachedReader{file, section.File, nil})
 		tree.maxCommitIDTime = max(tree.maxCommitIDTime, section.MaxCommitIdTime)
 	}
+	tree.treeFilters = newTreeFilters(manifest, files)
 	return tree, nil
 }
 
@@ -236,6 +243,7 @@ func (s *IndexStore) RemoveUnused() {
 		}
 	}
 	s.mutex.Unlock()
+	s.filters.evictFilters(s.options.Runtime.Elapsed(), maxUnopenedFileLifetime)
 	for _, name := range names {
 		s.mutex.Lock()
 		file := s.files[trimTemporarySuffix(name)]

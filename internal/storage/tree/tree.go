@@ -3,7 +3,6 @@ package tree
 import (
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/keyspace"
@@ -12,6 +11,7 @@ import (
 
 // Tree is an immutable view of one manifest. It is safe for concurrent use.
 type Tree struct {
+	treeFilters
 	store    *IndexStore
 	manifest *format.Manifest
 	files    []*localFile
@@ -28,14 +28,6 @@ type Tree struct {
 	// access is nil except in a view.
 	access *pageAccess
 }
-
-// lookup holds the buffers of one point lookup.
-type lookup struct {
-	cursor format.Cursor
-	key    []byte
-}
-
-var lookupPool = sync.Pool{New: func() any { return &lookup{} }}
 
 // Manifest returns the tree's manifest.
 func (t *Tree) Manifest() *format.Manifest { return t.manifest }
@@ -57,13 +49,13 @@ func (t *Tree) Release() {
 
 // visitEntries passes the session's entry in each run to visit, newest first, until it returns false.
 func (t *Tree) visitEntries(sessionID string, visit func(runIndex int, value []byte) (bool, error)) error {
-	l := lookupPool.Get().(*lookup)
+	l := acquireLookup()
 	defer lookupPool.Put(l)
 	l.key = append(l.key[:0], sessionID...)
-	hash := keyspace.HashSessionIDBytes(l.key)
-	for runIndex, reader := range slices.Backward(t.runs) {
-		l.cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)
-		if l.cursor.Find(l.key, uint64(hash)) {
+	probe := format.NewFilterProbe(uint64(keyspace.HashSessionIDBytes(l.key)))
+	l.addCandidates(t.sessionFilters, &probe)
+	for _, runIndex := range l.candidates {
+		if l.findKey(t.sessionFilters[runIndex], t.runs[runIndex].Content, &probe) {
 			if needsMore, err := visit(runIndex, l.cursor.Value); !needsMore || err != nil {
 				return err
 			}
@@ -90,15 +82,13 @@ func (t *Tree) FindDedup(key [16]byte, commitIDTime int64) (format.DedupRecord, 
 	if commitIDTime > t.maxCommitIDTime {
 		return format.DedupRecord{}, false, nil
 	}
-	l := lookupPool.Get().(*lookup)
+	l := acquireLookup()
 	defer lookupPool.Put(l)
 	l.key = append(l.key[:0], key[:]...)
-	for index, section := range slices.Backward(t.manifest.DedupSections) {
-		if commitIDTime > section.MaxCommitIdTime || commitIDTime == 0 && !section.HasOpaqueCommitIds {
-			continue
-		}
-		l.cursor.Reset(t.dedupReaders[index], section.File, section.Records)
-		if l.cursor.Find(l.key, format.GetDedupHash(&key)) {
+	probe := format.NewFilterProbe(format.GetDedupHash(&key))
+	t.addDedupCandidates(l, commitIDTime, &probe)
+	for _, index := range l.candidates {
+		if l.findKey(t.dedupFilters[index], t.dedupReaders[index], &probe) {
 			record, err := format.DecodeDedupValue(key, l.cursor.Value)
 			return record, err == nil, err
 		} else if l.cursor.Err != nil {
@@ -106,6 +96,21 @@ func (t *Tree) FindDedup(key [16]byte, commitIDTime int64) (format.DedupRecord, 
 		}
 	}
 	return format.DedupRecord{}, false, nil
+}
+
+func (t *Tree) addDedupCandidates(l *lookup, commitIDTime int64, probe *format.FilterProbe) {
+	if commitIDTime == 0 {
+		if !t.hasCombinedFilters.Load() && !t.hasCombinedFilters.Swap(true) {
+			t.store.combineFilters(t.opaqueFilters)
+		}
+		l.addCandidates(t.opaqueFilters, probe)
+		return
+	}
+	for index, section := range slices.Backward(t.manifest.DedupSections) {
+		if commitIDTime <= section.MaxCommitIdTime {
+			l.candidates = append(l.candidates, index)
+		}
+	}
 }
 
 // ScanHeads visits the partition's sessions and tombstones with prefix after afterID, in order, until visit returns

@@ -118,7 +118,8 @@ func (c *Cluster) start(manifests []*format.Manifest) {
 	c.Check(err)
 	c.Trees, err = tree.NewIndexStore(tree.Options{
 		Runtime: c.Runtime, FS: c.Disk, Store: c.Store, Cache: c.Cache, IndexCacheSize: 256 << 10, Logger: logger,
-		Layout: c.Layout, GenerateKey: c.generateKey, MayPackExtents: func() bool { return !c.WritesPlainExtents },
+		FilterCacheSize: 64 << 10, Layout: c.Layout, GenerateKey: c.generateKey,
+		MayPackExtents: func() bool { return !c.WritesPlainExtents },
 	})
 	c.Check(err)
 	c.Partitions = nil
