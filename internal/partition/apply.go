@@ -110,9 +110,6 @@ func (p *partition) applySplit(index uint64, effect logentry.Effect) error {
 	p.endWatches()
 	p.setManifest(effect.Manifest)
 	state.Group.Split(rightID, index, effect.RightMembers, startIndex, format.EncodeManifest(state.Published))
-	if child := p.shard.findPartition(rightID); child != nil {
-		child.flushes.InheritLineage(p.flushes)
-	}
 	state.Group.BroadcastCommitIndex()
 	if p.writer != nil {
 		state.Logger.Info("split the partition", "right_half", fmt.Sprintf("%016x", rightID))

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +30,8 @@ type Manager struct {
 	// previousManifestTimes are those that the previous process has saved.
 	previousManifestTimes []manifestTime
 	hasUnusedFiles        atomic.Bool
+	// treelessReplicaCount is not part of the summaries, whose delay would let another shard remove the files.
+	treelessReplicaCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// ledShares, summaries and manifestTimes hold what each shard has last reported, by Shard.index.
@@ -100,7 +101,7 @@ func (m *Manager) setSummary(shardIndex int, now time.Duration, own summary) {
 func (m *Manager) removeUnusedFiles(now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if slices.ContainsFunc(m.summaries, func(s summary) bool { return s.lacksTree }) {
+	if m.treelessReplicaCount.Load() > 0 {
 		return
 	}
 	// A canceled job leaves files that no later change of an idle partition would remove.

@@ -28,7 +28,8 @@ func TestManagerCombinesTheReportsOfItsShards(t *testing.T) {
 		ResidentLimit: 1 << 20, MemtableSize: 1 << 10,
 	})
 	first := m.newShard(new(shard.Loop), nil)
-	m.setSummary(first.index, 0, summary{needsBandwidth: true, lacksTree: true})
+	m.setSummary(first.index, 0, summary{needsBandwidth: true})
+	m.treelessReplicaCount.Add(1)
 	var loops sync.WaitGroup
 	for range 3 {
 		loops.Go(func() {

@@ -12,6 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/partition/read"
 	"github.com/qcommit/qcommit/internal/partition/replica"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -127,6 +128,12 @@ func (p *partition) createSkippedHalves(depth uint32) {
 
 // GetLastChildID implements replication.StateMachine. A group's ID is its first hash.
 func (p *partition) GetLastChildID() uint64 { return p.state.Manifest.GetLastHash() }
+
+// NewChildInitializer implements replication.StateMachine.
+func (p *partition) NewChildInitializer() func(replication.StateMachine) {
+	inheritLineage := p.flushes.NewLineageInitializer()
+	return func(child replication.StateMachine) { inheritLineage(child.(*partition).flushes) }
+}
 
 // MayApply implements replication.StateMachine. A replay can outrun the spills.
 func (p *partition) MayApply() bool {

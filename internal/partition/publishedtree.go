@@ -109,6 +109,11 @@ func (p *partition) replaceTree(replacement *tree.Tree) {
 			p.shard.manager.hasUnusedFiles.Store(true)
 		})
 	}
+	if p.state.Tree == nil && replacement != nil {
+		p.shard.manager.treelessReplicaCount.Add(-1)
+	} else if p.state.Tree != nil && replacement == nil {
+		p.shard.manager.treelessReplicaCount.Add(1)
+	}
 	p.state.Tree = replacement
 }
 

@@ -59,7 +59,7 @@ func (m *Manager) newShard(host *shard.Loop, tables []*spillindex.Table) *Shard 
 		tables)
 	s.cache = cachefill.NewScheduler(m.node, host,
 		iterateParts(s, func(p *partition) *cachefill.Replica { return p.cache }), m.cacheFills)
-	m.summaries = append(m.summaries, summary{lacksTree: true})
+	m.summaries = append(m.summaries, summary{})
 	m.ledShares, m.manifestTimes = append(m.ledShares, 0), append(m.manifestTimes, nil)
 	return s
 }
@@ -110,12 +110,14 @@ func (s *Shard) NewStateMachine(group *replication.Group) replication.StateMachi
 		return cmp.Compare(a.state.Group.ID(), b.state.Group.ID())
 	})
 	s.node.ReplicaCount.Add(1)
+	s.manager.treelessReplicaCount.Add(1)
 	return p
 }
 
 func (s *Shard) removePartition(p *partition) {
 	s.partitions = slices.DeleteFunc(s.partitions, func(other *partition) bool { return other == p })
 	s.node.ReplicaCount.Add(-1)
+	s.manager.treelessReplicaCount.Add(-1)
 }
 
 // GetBufferUsage describes the node's buffer. Any task may call it.

@@ -5,7 +5,7 @@ import "time"
 // summary describes a set of replicas. The Manager reads no replica, so each shard reports one periodically.
 type summary struct {
 	// Each flag is true if it holds for any replica.
-	hasBacklog, needsBandwidth, lacksTree     bool
+	hasBacklog, needsBandwidth                bool
 	oldestUnflushedAge                        time.Duration
 	warmingCount, mismatchCount, failingCount int
 	damagedObjectCount, damagedSessionCount   uint32
@@ -14,7 +14,6 @@ type summary struct {
 func (s *summary) addSummary(other summary) {
 	s.hasBacklog = s.hasBacklog || other.hasBacklog
 	s.needsBandwidth = s.needsBandwidth || other.needsBandwidth
-	s.lacksTree = s.lacksTree || other.lacksTree
 	s.oldestUnflushedAge = max(s.oldestUnflushedAge, other.oldestUnflushedAge)
 	s.warmingCount += other.warmingCount
 	s.mismatchCount += other.mismatchCount
@@ -26,8 +25,8 @@ func (s *summary) addSummary(other summary) {
 func (p *partition) getSummary() summary {
 	health := p.flushes.GetMaintenanceHealth()
 	s := summary{
-		hasBacklog:     len(p.state.Spilled.Memtables) > 0 || p.state.HasLateWrite(),
-		needsBandwidth: p.flushes.NeedsBandwidth(), lacksTree: p.state.Tree == nil,
+		hasBacklog:         len(p.state.Spilled.Memtables) > 0 || p.state.HasLateWrite(),
+		needsBandwidth:     p.flushes.NeedsBandwidth(),
 		oldestUnflushedAge: p.state.GetReportedUnflushedAge(),
 		damagedObjectCount: health.Damage.GetObjectCount(), damagedSessionCount: health.Damage.GetSessionCount(),
 	}

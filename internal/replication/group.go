@@ -63,12 +63,13 @@ type Group struct {
 	blockage     blockage
 }
 
-// CreateGroup bootstraps a group. Each member's node calls it once, with the same arguments.
+// CreateGroup bootstraps a group. Each member's node calls it once, with the same arguments, on the shard
+// that ShardTable.AssignShards has chosen.
 func (s *GroupSet) CreateGroup(id uint64, members []*rpb.Member, state []byte) error {
 	membership := &rpb.Membership{Index: bootstrapIndex, Members: members}
 	self := findMemberByNode(membership, s.host.NodeID())
-	if self == nil || !s.claimGroup(id) {
-		return fmt.Errorf("create group %016x: node %016x is not a member or already has a replica",
+	if self == nil || s.groups[id] != nil || !s.options.Table.isAssigned(id, s.options.ShardIndex) {
+		return fmt.Errorf("create group %016x: node %016x is not a member, or its shard cannot take the replica",
 			id, s.host.NodeID())
 	}
 	group := s.loadGroup(s.options.Log.CreateGroup(id, logstore.GroupState{
@@ -274,7 +275,7 @@ func (g *Group) step(p *peers.Peer, wire *rpb.RaftMessage) {
 		g.rejoinCheck.contact = p
 		return
 	}
-	if !p.IsChecked {
+	if !p.Contact.IsChecked.Load() {
 		g.query(p)
 		return
 	}

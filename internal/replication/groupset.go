@@ -54,7 +54,7 @@ func NewGroupSet(host Host, options Options) *GroupSet {
 func (s *GroupSet) LoadGroups(application Application, logs []*logstore.Group) {
 	s.application = application
 	for _, log := range logs {
-		if s.options.Table.FindShardOfGroup(log.ID()) == s.options.ShardIndex {
+		if s.options.Table.isAssigned(log.ID(), s.options.ShardIndex) {
 			s.loadGroup(log).rejoinCheck.start(false)
 		}
 	}
@@ -75,7 +75,7 @@ func (s *GroupSet) Groups() []*Group { return s.sortedGroups }
 
 // claimGroup precedes the creation of a replica. It returns false if any shard has one.
 func (s *GroupSet) claimGroup(id uint64) bool {
-	return s.groups[id] == nil && s.options.Table.claimGroup(id, s.options.ShardIndex)
+	return s.options.Table.claimGroup(id, s.options.ShardIndex)
 }
 
 func (s *GroupSet) setGroup(id uint64, group *Group) {

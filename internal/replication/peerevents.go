@@ -108,7 +108,7 @@ func (s *GroupSet) VisitMemberPeers(visit func(p *peers.Peer, isFollower bool)) 
 			}
 			p := s.host.GetMemberPeer(member)
 			visit(p, group.IsElected())
-			if !p.IsChecked {
+			if !p.Contact.IsChecked.Load() {
 				group.query(p)
 			}
 		}

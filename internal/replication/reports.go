@@ -112,7 +112,7 @@ func (s *GroupSet) handleReport(p *peers.Peer, report *rpb.ReplicaReport) {
 			return
 		}
 	}
-	p.IsChecked = true
+	p.Contact.IsChecked.Store(true)
 	if report.Membership != nil {
 		s.ObserveMembership(report.GroupId, report.Membership)
 	}

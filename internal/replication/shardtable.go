@@ -85,37 +85,50 @@ func (t *ShardTable) FindShardOfGroup(groupID uint64) int {
 	if index := entries.findParent(groupID); index >= 0 {
 		return entries[index].shardIndex
 	}
-	counts := make([]int, t.shardCount)
-	for _, entry := range entries {
-		if entry.groupID != controllerGroupID {
-			counts[entry.shardIndex]++
-		}
-	}
 	// Learners that arrive together see the same counts, so the ID decides between equal ones.
 	first, _ := bits.Mul64(groupID, uint64(t.shardCount))
-	rotated := slices.Concat(counts[first:], counts[:first])
-	return (int(first) + slices.Index(rotated, slices.Min(counts))) % t.shardCount
+	return t.findEmptiestShard(int(first), t.shardCount)
 }
 
-// AssignShards enters groupIDs, which are ascending, before their replicas are loaded or created. Each shard gets an
-// equal number of consecutive partitions. Those have different leaders at first, and nodes with the same partitions
-// and shard count agree, so that a frame wakes one event loop.
-func (t *ShardTable) AssignShards(groupIDs []uint64) {
-	partitionCount, _ := slices.BinarySearch(groupIDs, controllerGroupID)
-	for index, groupID := range groupIDs {
-		if index < partitionCount {
-			t.claimGroup(groupID, index*t.shardCount/partitionCount)
-		} else {
-			t.claimGroup(groupID, 0)
+// chooseChildShard returns parentIndex only if there is no other shard.
+func (t *ShardTable) chooseChildShard(parentIndex int) int {
+	return t.findEmptiestShard(parentIndex+1, max(1, t.shardCount-1))
+}
+
+// findEmptiestShard returns the first one with the fewest partitions among count shards from firstIndex, cyclically.
+func (t *ShardTable) findEmptiestShard(firstIndex, count int) int {
+	partitionCounts := make([]int, t.shardCount)
+	for _, entry := range *t.entries.Load() {
+		if entry.groupID != controllerGroupID {
+			partitionCounts[entry.shardIndex]++
 		}
+	}
+	candidates := slices.Concat(partitionCounts, partitionCounts)[firstIndex:][:count]
+	return (firstIndex + slices.Index(candidates, slices.Min(candidates))) % t.shardCount
+}
+
+// AssignShards enters groupIDs, which are ascending, before their replicas are loaded or created. The shards get the
+// partitions in turn, because the two halves of a split are adjacent and usually have the same leader.
+func (t *ShardTable) AssignShards(groupIDs []uint64) {
+	for index, groupID := range groupIDs {
+		if groupID == controllerGroupID {
+			index = 0
+		}
+		t.claimGroup(groupID, index%t.shardCount)
 	}
 }
 
-// claimGroup enters the group, and returns false if another shard has it.
+func (t *ShardTable) isAssigned(groupID uint64, shardIndex int) bool {
+	entries := *t.entries.Load()
+	index, exists := entries.findEntry(groupID)
+	return exists && entries[index].shardIndex == shardIndex
+}
+
+// claimGroup enters the group, and returns false if the table already has it.
 func (t *ShardTable) claimGroup(groupID uint64, shardIndex int) (isClaimed bool) {
 	t.updateEntries(func(entries shardEntries) shardEntries {
 		index, exists := entries.findEntry(groupID)
-		if isClaimed = !exists || entries[index].shardIndex == shardIndex; exists {
+		if isClaimed = !exists; exists {
 			return entries
 		}
 		return slices.Insert(entries, index, shardEntry{groupID: groupID, shardIndex: shardIndex})

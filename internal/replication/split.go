@@ -73,7 +73,9 @@ func (g *Group) PrepareSplit(startIndex, index uint64) error {
 
 // Split creates the group childID from a copy of this replica's log up to index, the entry being
 // applied. The child has the given members and replays that log from state at startIndex, which are
-// valid arguments for Checkpoint. PrepareSplit must have returned nil. The child starts on this replica's shard.
+// valid arguments for Checkpoint. PrepareSplit must have returned nil.
+//
+// The child runs on another shard if there is one, because both halves have the same leader at first.
 func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex uint64, state []byte) {
 	defer g.set.publishLastChildID(g)
 	membership := &rpb.Membership{Index: index, Members: members}
@@ -83,33 +85,46 @@ func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex u
 	}
 	entries := g.logLoader.splitEntries
 	g.logLoader.splitEntries = nil
-	if findMember(membership, g.replicaID) != nil && g.set.claimGroup(childID) {
+	shardIndex := g.options.Table.chooseChildShard(g.options.ShardIndex)
+	if findMember(membership, g.replicaID) != nil && g.options.Table.claimGroup(childID, shardIndex) {
 		startTerm, err := g.log.Term(startIndex)
 		if err != nil {
 			g.failOnError(err)
 			return
 		}
-		child := g.set.loadGroup(g.options.Log.CreateGroup(childID, logstore.GroupState{
+		log := g.options.Log.CreateGroup(childID, logstore.GroupState{
 			Metadata: encode(&rpb.ReplicaMetadata{
 				ReplicaId: g.replicaID, CreationIndex: index, SplitIndex: index, LastChildId: g.metadata.LastChildId,
 			}),
 			Snapshot:  buildSnapshot(startIndex, startTerm, membership, state),
 			HardState: &raftpb.HardState{Term: new(entries[len(entries)-1].GetTerm()), Commit: &index},
 			Entries:   entries,
-		}))
-		// An entry that predates this boot may have split before, on a disk that was then rolled back.
-		if g.rejoinCheck.MayPredateBoot(index) {
+		})
+		g.host.RunOnShard(shardIndex, newChildLoader(g, log, index))
+	}
+	g.metadata.SplitIndex, g.metadata.LastChildId = index, childID
+	g.log.SetMetadata(encode(g.metadata))
+}
+
+// newChildLoader copies what the child of the split at index inherits, because another event loop calls the result.
+func newChildLoader(parent *Group, log *logstore.Group, index uint64) func(*GroupSet) {
+	// An entry that predates this boot may have split before, on a disk that was then rolled back.
+	needsRejoinCheck := parent.rejoinCheck.MayPredateBoot(index)
+	isLogUnverified, isLeading := parent.rejoinCheck.isLogUnverified, parent.isLeading
+	initializeMachine := parent.machine.NewChildInitializer()
+	return func(s *GroupSet) {
+		child := s.loadGroup(log)
+		initializeMachine(child.machine)
+		if needsRejoinCheck {
 			child.rejoinCheck.start(false)
 		}
-		child.rejoinCheck.isLogUnverified = g.rejoinCheck.isLogUnverified
-		if g.isLeading {
-			child.election.deadline = g.host.Now()
+		child.rejoinCheck.isLogUnverified = isLogUnverified
+		if isLeading {
+			child.election.deadline = s.host.Now()
 		} else {
 			child.election.extendDeadline(timeouts.LeaderSilence / 2)
 		}
 	}
-	g.metadata.SplitIndex, g.metadata.LastChildId = index, childID
-	g.log.SetMetadata(encode(g.metadata))
 }
 
 // SplitEmpty creates the group childID without a log, for a split at or after index that a snapshot

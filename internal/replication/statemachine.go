@@ -16,6 +16,9 @@ type StateMachine interface {
 	// GetLastChildID returns 0, or the highest ID of a group that an unapplied entry can create. Such IDs exceed that
 	// of this group. It changes only in Restore, and before a call of Group.Split.
 	GetLastChildID() uint64
+	// NewChildInitializer is called by Group.Split. The child's event loop passes its restored state machine to the
+	// result, which must not refer to this one.
+	NewChildInitializer() func(child StateMachine)
 	Close()
 
 	EntryBuffer
@@ -47,9 +50,10 @@ type StateLoader interface {
 // nothing to load and no splits.
 type SmallState struct{}
 
-func (SmallState) IsDrained() bool             { return false }
-func (SmallState) GetLastChildID() uint64      { return 0 }
-func (SmallState) MayApply() bool              { return true }
-func (SmallState) GetBufferLimit() int64       { return 0 }
-func (SmallState) IsLoading() bool             { return false }
-func (SmallState) SkipReplay() (uint64, error) { return 0, nil }
+func (SmallState) IsDrained() bool                         { return false }
+func (SmallState) GetLastChildID() uint64                  { return 0 }
+func (SmallState) NewChildInitializer() func(StateMachine) { return nil }
+func (SmallState) MayApply() bool                          { return true }
+func (SmallState) GetBufferLimit() int64                   { return 0 }
+func (SmallState) IsLoading() bool                         { return false }
+func (SmallState) SkipReplay() (uint64, error)             { return 0, nil }

@@ -95,7 +95,7 @@ func (c *Connections) tickPeers() {
 	}
 	c.loop.groups.VisitMemberPeers(func(p *peers.Peer, isFollower bool) {
 		p.Keepalives.IsFollower = p.Keepalives.IsFollower || isFollower
-		if p.IsChecked && c.loop.now-p.Outbox.LastSend >= c.getHeartbeatInterval(p) {
+		if p.Contact.IsChecked.Load() && c.loop.now-p.Outbox.LastSend >= c.getHeartbeatInterval(p) {
 			c.GetFrame(p, true)
 		}
 	})

@@ -67,12 +67,14 @@ func (emptyApplication) NewStateMachine(*replication.Group) replication.StateMac
 func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {
 	c := newConnections(t)
 	members := []*rpb.Member{{ReplicaId: 1, NodeId: c.loop.NodeID()}, {ReplicaId: 2, NodeId: 2}}
+	c.loop.set.table.AssignShards([]uint64{0})
 	if err := c.loop.groups.CreateGroup(0, members, nil); err != nil {
 		t.Fatal(err)
 	}
 	member, caller, former := c.getPeer(2, ""), c.getPeer(4, ""), c.getPeer(6, "")
 	c.loop.now = 2 * timeouts.PeerExpiry
-	member.IsChecked, caller.LiveUntil = true, c.loop.now
+	caller.LiveUntil = c.loop.now
+	member.Contact.IsChecked.Store(true)
 	c.tickPeers()
 	if len(c.peers) != 2 || len(c.sortedPeers) != 2 || c.peers[former.NodeID] != nil {
 		t.Errorf("peers are %v, expected nodes 2 and 4", c.peers)

@@ -58,6 +58,7 @@ type Loop struct {
 	callbacks     *Queue[func()]
 	frames        *Queue[receivedFrame]
 	disconnects   *Queue[string]
+	handovers     handoverQueue
 	isIdle        atomic.Bool
 	// isCaughtUp is true if no replica needed the reports of its rejoin check at the last tick.
 	isCaughtUp atomic.Bool
@@ -190,12 +191,12 @@ func (l *Loop) RefusesLeadership() bool { return l.options.NodeState.IsDraining(
 // RequestTick makes the next tick run within a millisecond.
 func (l *Loop) RequestTick() { l.nextTick = min(l.nextTick, l.now+time.Millisecond) }
 
-func (l *Loop) loadGroups(application Application) {
+func (l *Loop) loadGroups(application Application, logs []*logstore.Group) {
 	l.application = application
 	l.now = l.options.Runtime.Elapsed()
 	l.nextTick, l.connections.nextPeerCheck = l.now, l.now
 	l.set.lastActivity.Store(int64(l.now))
-	l.groups.LoadGroups(application, l.options.Log.Groups())
+	l.groups.LoadGroups(application, logs)
 }
 
 // Run is the event loop, which Set.Run starts. It returns when ctx is canceled or the node fails.
@@ -214,8 +215,11 @@ func (l *Loop) Run(ctx context.Context) {
 	}
 }
 
+// lockIteration makes the shard current for the task that uses it next.
 func (l *Loop) lockIteration() {
 	_ = l.iterationLock.Acquire(context.Background(), 1) // It fails only if its context ends.
+	l.now = l.options.Runtime.Elapsed()
+	l.runHandovers()
 }
 
 func (l *Loop) unlockIteration() { l.iterationLock.Release(1) }
@@ -227,7 +231,6 @@ func (l *Loop) runIteration() {
 	if l.Err() != nil {
 		return
 	}
-	l.now = l.options.Runtime.Elapsed()
 	if l.now-l.nextTick > 2*timeouts.TickInterval {
 		// The loop itself was suspended, so the silence of a leader is no evidence of its failure.
 		l.groups.DelayElections(2 * timeouts.TickInterval)

@@ -81,8 +81,9 @@ func NewSet(options Options) *Set {
 // element per shard.
 func (s *Set) Run(ctx context.Context, applications []Application) error {
 	// No loop answers a peer before the table shows which groups every replica can still create.
+	logs := s.options.Log.Groups()
 	for index, l := range s.loops {
-		l.loadGroups(applications[index])
+		l.loadGroups(applications[index], logs)
 	}
 	s.options.Log.StartReadAhead()
 	s.options.Network.SetHandler(transport.Replication, &dispatcher{set: s})
@@ -94,6 +95,9 @@ func (s *Set) Run(ctx context.Context, applications []Application) error {
 		})
 	}
 	_ = tasks.Wait() // The loops report through Fail.
+	for _, l := range s.loops {
+		l.runHandovers()
+	}
 	// Only now can no replica accept another write, for whose sake the node would have to keep its log.
 	err := replication.ClassifyFailure(s.Err(), s.options.NodeState, func() bool {
 		return slices.ContainsFunc(applications, Application.HasUnflushedWrites)
@@ -113,8 +117,8 @@ func (s *Set) Post(callback func()) {
 		// Only the first loop ever holds more than its own lock, so no order of calls can deadlock.
 		for _, l := range others {
 			l.lockIteration()
-			l.now = s.options.Runtime.Elapsed()
 		}
+		first.runHandovers()
 		if s.Err() == nil {
 			callback()
 		}

@@ -18,6 +18,8 @@ const observedBootCount = 4
 // that its disk has reached. It is safe for concurrent use.
 type Contact struct {
 	CatchUpWindow CatchUpWindow
+	// IsChecked is true once the positions that the node has observed were compared with the local disk.
+	IsChecked atomic.Bool
 	// keepaliveLoopCount is the number of event loops that send keepalives to the node.
 	keepaliveLoopCount atomic.Int32
 	// peerCount is the number of its Peer values. Contacts.mutex guards it and lastFrameTime.

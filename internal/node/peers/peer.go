@@ -36,9 +36,7 @@ type Peer struct {
 	RefusesLeadership   bool
 	IsIndexFull         bool
 	// WallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
-	WallTime int64
-	// IsChecked is true once the positions that the peer has observed were compared with the local disk.
-	IsChecked  bool
+	WallTime   int64
 	Keepalives Keepalives
 	RoundTrips RoundTrips
 	Health     Health

@@ -137,16 +137,15 @@ func (l *leaderLineage) confirmPublication(ctx context.Context) error {
 	return err
 }
 
-// InheritLineage lets the right half of a split serve without waiting for its own first check.
-func (r *Replica) InheritLineage(parent *Replica) {
-	if r.lineage.lastNumber != 0 {
-		return
-	}
-	from := &parent.lineage
-	r.lineage = lineageState{
+// NewLineageInitializer returns a function that lets the right half of a split serve without waiting for its own first
+// check. It runs on the event loop of that half.
+func (r *Replica) NewLineageInitializer() func(child *Replica) {
+	from := &r.lineage
+	inherited := lineageState{
 		lastNumber: from.lastNumber, firstCheckAt: from.firstCheckAt, hasAnswer: from.hasAnswer,
-		unmatched: from.unmatched,
+		unmatched: slices.Clone(from.unmatched),
 	}
+	return func(child *Replica) { child.lineage = inherited }
 }
 
 // advanceLineage starts a check if one is due.
