@@ -1,4 +1,5 @@
 import { createCommitId } from "./commit-id.js";
+import { createCommitRequest } from "./commit-request.js";
 import { createCursorFormatter, parseCursor } from "./cursor.js";
 import { deletePages } from "./delete-prefix.js";
 import { HistoryChangedError, InvalidArgumentError, NotFoundError } from "./errors.js";
@@ -25,11 +26,12 @@ import {
 import { iteratePages, watchPages } from "./page-reader.js";
 import type { Transport } from "./transport.js";
 import type * as types from "./types.js";
-import { convertMessages, parseListCursor, validateKey, validateSessionId } from "./validation.js";
+import { maxCommitSize, parseListCursor, validateKey, validateSessionId } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
-import { type BatchContent, Writer } from "./writer.js";
+import { Writer } from "./writer.js";
 
 const maxHistoryReadCount = 5;
+const writerBatchSize = 64 << 10;
 /** Bounds the pushes that a watch of a prefix can have queued. */
 const prefixPushCredit = 4 << 20;
 
@@ -65,22 +67,8 @@ export class QcommitClient {
     if (sequence !== undefined && options.commitId !== undefined) {
       throw new InvalidArgumentError("sequence and commitId are mutually exclusive");
     }
-    const converted = convertMessages(messages);
-    const commit = {
-      sessionId,
-      messages: converted.messages,
-      messageSizes: converted.messageSizes,
-      commitId: options.commitId ?? (sequence === undefined ? createCommitId() : ""),
-      expectedVersion: options.expectedVersion,
-      truncateFrom: options.truncateFrom,
-      trimBefore: options.trimBefore,
-      metadata: options.metadata === undefined ? undefined : Buffer.from(options.metadata),
-      acquireWriter: options.acquireWriter,
-      writerEpoch: options.writerEpoch,
-      sequence,
-      close: options.close,
-      ttlMs: options.ttlMs,
-    };
+    const commitId = options.commitId ?? (sequence === undefined ? createCommitId() : "");
+    const commit = createCommitRequest(sessionId, commitId, messages, options);
     return getResult(await this.#execute(sessionId, { commit }, options), "commit");
   }
 
@@ -93,14 +81,17 @@ export class QcommitClient {
     validateOptions(options, writerSchema);
     const { messages = [], maxInFlightCount = 4, maxBufferedBytes = 4 << 20, ...commitOptions } = options;
     const acquisition = await this.commit(sessionId, messages, { ...commitOptions, acquireWriter: true });
-    const { writerEpoch } = acquisition;
     const batchOptions = { timeoutMs: options.timeoutMs };
-    const sendBatch = async (content: BatchContent, sequence: number) => {
-      const commit = { ...content, sessionId, commitId: "", writerEpoch, sequence };
-      return getResult(await this.#transport.execute({ commit }, sessionId, batchOptions), "commit");
-    };
-    const pipelinedCount = Math.min(maxInFlightCount, this.#transport.maxPipelinedCount);
-    return new Writer(acquisition, sendBatch, { maxInFlightCount: pipelinedCount, maxBufferedBytes });
+    const sendCommit = (commit: pb.CommitRequest) => this.#transport.execute({ commit }, sessionId, batchOptions);
+    // Without pipelining, one larger batch carries as much in a round trip.
+    const limits = this.#transport.canPipeline
+      ? { maxInFlightCount, maxBatchSize: writerBatchSize, maxBufferedBytes }
+      : {
+          maxInFlightCount: 1,
+          maxBatchSize: Math.min(maxInFlightCount * writerBatchSize, maxCommitSize),
+          maxBufferedBytes,
+        };
+    return new Writer(sessionId, acquisition, sendCommit, limits);
   }
 
   /** Deletes a session, and returns whether it existed. */

@@ -1,10 +1,16 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type { HttpEndpoint } from "./http-endpoint.js";
 import type { Interruption } from "./interruption.js";
-import { createFailure, pb } from "./wire.js";
+import { createFailure, pb, wrapBytes } from "./wire.js";
 
 /** A node sends a comment every 10 s. */
 const silenceTimeoutMs = 25_000;
+
+/** The Buffer of a browser decodes in JavaScript, and Node.js 20 lacks the standard function. */
+function decodeBase64(text: string): Buffer {
+  const { fromBase64 } = Uint8Array as { fromBase64?: (text: string) => Uint8Array };
+  return fromBase64 ? wrapBytes(fromBase64(text)) : Buffer.from(text, "base64");
+}
 
 /** One `GET /v1/watch`. It reads only while its consumer waits, so a slow consumer needs no queue. */
 export class EventStream {
@@ -44,7 +50,7 @@ export class EventStream {
   async #readEvent(interruption: Interruption): Promise<Buffer | pb.Error> {
     for (;;) {
       const event = this.#events.shift();
-      if (event) return event.event === undefined ? Buffer.from(event.data, "base64") : this.#convertEnd(event);
+      if (event) return event.event === undefined ? decodeBase64(event.data) : this.#convertEnd(event);
       interruption.startStep(this.#hasInput ? silenceTimeoutMs : this.startTimeoutMs, () => this.close());
       if (!this.#reader) {
         const response = await this.endpoint.sendRequest({ path: this.#path }, this.#controller.signal);

@@ -34,7 +34,7 @@ type StreamResponse = pb.Response & { stream?: EventStream };
 
 /** Sends each request to any node over HTTP, and that node forwards it to the leader. */
 export class FetchTransport implements Transport {
-  readonly maxPipelinedCount = 1;
+  readonly canPipeline = false;
   readonly hashId = computeXxh64;
   readonly #endpoints: HttpEndpoint[];
   #endpointIndex: number;

@@ -11,7 +11,7 @@ export async function connectFramed(options: ClientOptions): Promise<Transport> 
   const dispatcher = new Dispatcher(options);
   await dispatcher.connect();
   return {
-    maxPipelinedCount: Infinity,
+    canPipeline: true,
     hashId,
     // Any node can execute a prefix delete. The hash spreads different prefixes over the nodes.
     execute: (operation, key, options) => dispatcher.execute(operation, { sessionId: key, hash: hashId(key) }, options),

@@ -32,9 +32,9 @@ export interface DeleteRequest {
 }
 
 export interface CommitRequest extends DeleteRequest {
-  messages: readonly types.Message[];
+  messages: types.Message[];
   /** The size of each message in bytes. */
-  messageSizes: readonly number[];
+  messageSizes: number[];
   truncateFrom?: number;
   trimBefore?: number;
   metadata?: types.Message;

@@ -11,8 +11,8 @@ export interface Subscription {
 
 /** Carries a client's validated requests to the cluster, and retries each until it has a result or a timeout. */
 export interface Transport {
-  /** The number of writes to one session that can be in flight together. */
-  readonly maxPipelinedCount: number;
+  /** Whether several writes to one session can be in flight together. */
+  readonly canPipeline: boolean;
   /** Computes the XXH64 hash of a session ID. */
   hashId(sessionId: string): bigint;
   /** `key` is the ID of the operation's session, or its prefix. */

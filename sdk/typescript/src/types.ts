@@ -69,7 +69,7 @@ export type WriterCommitOptions = Omit<
 export interface WriterOptions extends Omit<CommitOptions, "acquireWriter" | "sequence" | "close"> {
   /** Committed together with the acquisition. */
   messages?: readonly Message[];
-  /** The number of commits in flight, beyond which appends are batched. Default 4, and always 1 over `fetch`. */
+  /** The number of commits in flight, beyond which appends are batched. Default 4. Over `fetch`, they are one commit. */
   maxInFlightCount?: number;
   /** The size of the unacknowledged messages, with 64 bytes added for each, at which a call waits. Default 4 MiB. */
   maxBufferedBytes?: number;

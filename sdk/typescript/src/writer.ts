@@ -1,20 +1,20 @@
 // The writer object of docs/writers.md, whose numbered rules the comments cite.
+import { createCommitRequest } from "./commit-request.js";
 import { OutcomeUnknownError, UnavailableError } from "./errors.js";
 import { Interruption } from "./interruption.js";
 import { requestSchema, validateOptions, writerCommitSchema } from "./options.js";
-import type * as pb from "./protocol.js";
 import type { CommitResult, Message, RequestOptions, WriterCommitOptions } from "./types.js";
-import { convertMessages, maxMessageCount } from "./validation.js";
+import { maxMessageCount } from "./validation.js";
+import { getResult, type pb } from "./wire.js";
 
-const maxBatchSize = 64 << 10;
 /** What a buffered message counts as beyond its size. */
 const messageOverhead = 64;
-
-/** The content of a commit, without its session, epoch and sequence. */
-export type BatchContent = Omit<pb.CommitRequest, "sessionId" | "commitId" | "writerEpoch" | "sequence">;
+const noOptions = {};
 
 export interface WriterLimits {
   maxInFlightCount: number;
+  /** Bounds the appends that share a commit. */
+  maxBatchSize: number;
   maxBufferedBytes: number;
 }
 
@@ -22,12 +22,12 @@ export interface WriterLimits {
 class Batch {
   size = 0;
   /** Set when the commit has ended. */
-  outcome: { result: CommitResult } | { error: unknown } | undefined;
+  outcome: { response: pb.Response } | { error: unknown } | undefined;
   /** They are called in sequence order, when the outcome of the batch and of all earlier ones is known. */
   readonly listeners: (() => void)[] = [];
 
   constructor(
-    readonly content: BatchContent & { messages: Message[]; messageSizes: number[] },
+    readonly content: pb.CommitRequest,
     readonly isAppend: boolean,
   ) {
     for (const size of content.messageSizes) this.size += size;
@@ -38,7 +38,7 @@ class Batch {
   }
 
   /** Adds the messages of `next` and returns true, if both can be one commit. */
-  tryMerge(next: Batch): boolean {
+  tryMerge(next: Batch, maxBatchSize: number): boolean {
     const { messages, messageSizes } = this.content;
     if (!this.isAppend || !next.isAppend || this.size + next.size > maxBatchSize) return false;
     if (messages.length + next.content.messages.length > maxMessageCount) return false;
@@ -66,9 +66,10 @@ export class Writer {
 
   /** @internal */
   constructor(
+    private readonly sessionId: string,
     /** The result of the commit that acquired the writer. No earlier writer can add a message after its `nextIndex`. */
     readonly acquisition: CommitResult,
-    private readonly sendBatch: (content: BatchContent, sequence: number) => Promise<CommitResult>,
+    private readonly sendCommit: (request: pb.CommitRequest) => Promise<pb.Response>,
     private readonly limits: WriterLimits,
   ) {}
 
@@ -82,7 +83,7 @@ export class Writer {
    */
   async append(messages: readonly Message[], options: RequestOptions = {}): Promise<void> {
     validateOptions(options, requestSchema);
-    const batch = new Batch(convertMessages(messages), true);
+    const batch = this.#createAppend(messages);
     this.#checkOpen();
     if (messages.length === 0 || this.#tryAddBatch(batch)) return;
     await runInterruptibly(options, (interruption) => this.#waitForSpace(batch, interruption));
@@ -106,7 +107,7 @@ export class Writer {
     validateOptions(options, requestSchema);
     await runInterruptibly(options, async (interruption) => {
       // An empty append takes its turn behind the calls that wait for space, and joins the last batch.
-      if (this.#blocked.size > 0) await this.#waitForSpace(new Batch(convertMessages([]), true), interruption);
+      if (this.#blocked.size > 0) await this.#waitForSpace(this.#createAppend([]), interruption);
       const lastBatch = this.#batches.at(-1);
       if (lastBatch) await this.#waitForResult(lastBatch, interruption);
       else if (this.#failure) throw this.#failure.error;
@@ -125,11 +126,13 @@ export class Writer {
     if (this.#isClosed) throw new UnavailableError("the writer is closed");
   }
 
+  #createAppend(messages: readonly Message[]): Batch {
+    return new Batch(createCommitRequest(this.sessionId, "", messages, noOptions), true);
+  }
+
   #createCommit(messages: readonly Message[], options: WriterCommitOptions): Batch {
     validateOptions(options, writerCommitSchema);
-    const { expectedVersion, truncateFrom, trimBefore, ttlMs } = options;
-    const metadata = options.metadata === undefined ? undefined : Buffer.from(options.metadata);
-    const content = { ...convertMessages(messages), expectedVersion, truncateFrom, trimBefore, ttlMs, metadata };
+    const content = createCommitRequest(this.sessionId, "", messages, options);
     this.#checkOpen();
     return new Batch(content, false);
   }
@@ -156,7 +159,7 @@ export class Writer {
     if (batch.isAppend && batch.content.messages.length === 0) return;
     this.#bufferedBytes += batch.bufferedBytes;
     const lastUnsent = this.#batches.length > this.#sentCount ? this.#batches.at(-1) : undefined;
-    if (!lastUnsent?.tryMerge(batch)) this.#batches.push(batch);
+    if (!lastUnsent?.tryMerge(batch, this.limits.maxBatchSize)) this.#batches.push(batch);
     this.#sendBatches();
   }
 
@@ -189,14 +192,16 @@ export class Writer {
       throw new OutcomeUnknownError(`${interruption.reason}, and the writer continues to send its messages`, "");
     }
     if ("error" in batch.outcome) throw batch.outcome.error;
-    return batch.outcome.result;
+    return getResult(batch.outcome.response, "commit");
   }
 
   #sendBatches(): void {
     while (this.#sentCount < Math.min(this.#batches.length, this.limits.maxInFlightCount)) {
       const batch = this.#batches[this.#sentCount++] as Batch;
-      this.sendBatch(batch.content, ++this.#lastSequence).then(
-        (result) => this.#finishBatch(batch, { result }),
+      batch.content.writerEpoch = this.epoch;
+      batch.content.sequence = ++this.#lastSequence;
+      this.sendCommit(batch.content).then(
+        (response) => this.#finishBatch(batch, { response }),
         (error: unknown) => this.#finishBatch(batch, { error }),
       );
     }

@@ -21,6 +21,13 @@ if (mode === "poll") {
   const { version } = await client.stat(sessionId);
   console.log((await client.read(sessionId, { afterVersion: version, waitMs: 500 })).messages.join());
 }
+if (mode === "watch") {
+  // Only the watch keeps the process alive until the commit, and it is then abandoned.
+  const pages = client.watch(sessionId);
+  await pages.next();
+  setTimeout(() => client.commit(sessionId, ["pushed"]), 500).unref();
+  console.log((await pages.next()).value.messages.join());
+}
 if (mode === "blocked") {
   await client.commit(sessionId, [Buffer.alloc(1 << 20)]);
   for (const processId of pausedProcessIds) process.kill(processId, "SIGSTOP");

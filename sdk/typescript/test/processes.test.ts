@@ -47,6 +47,10 @@ describe.each<[string, () => ClientOptions]>([
     expect(await readMessages("tenant/short")).toHaveLength(processCount);
   });
 
+  test("keeps the process alive only while a watch waits", async () => {
+    expect(await runJob(getOptions(), { mode: "watch", sessionId: "tenant/watch" })).toBe("pushed\n");
+  });
+
   test("keeps the process alive during a long poll", async () => {
     expect(await runJob(getOptions(), { mode: "poll", sessionId: "tenant/poll" })).toBe("poll\n");
   });

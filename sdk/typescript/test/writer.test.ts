@@ -1,7 +1,8 @@
 import { setImmediate } from "node:timers/promises";
 import { describe, expect, test, vi } from "vitest";
 import * as qcommit from "../src/index.js";
-import { type BatchContent, Writer } from "../src/writer.js";
+import type * as pb from "../src/protocol.js";
+import { Writer } from "../src/writer.js";
 import { decodeMessages, isOverFetch, useCluster } from "./cluster.js";
 
 describe("in a cluster", () => {
@@ -84,18 +85,22 @@ describe.skipIf(isOverFetch)("with scripted results", () => {
   function createWriter(maxInFlightCount: number, maxBufferedBytes = 4 << 20) {
     const result = { version: 1, firstIndex: 0, nextIndex: 0, commitTime: new Date() };
     const sent: { sequence: number; messages: string[]; finish: (error?: Error) => Promise<void> }[] = [];
-    const sendBatch = ({ messages }: BatchContent, sequence: number) =>
-      new Promise<qcommit.CommitResult>((resolve, reject) => {
+    const sendBatch = ({ messages, sequence = 0 }: pb.CommitRequest) =>
+      new Promise<pb.Response>((resolve, reject) => {
         const finish = (error?: Error) => {
           if (error) reject(error);
-          else resolve({ ...result, version: sequence });
+          else resolve({ id: 0, commit: { ...result, version: sequence } });
           return setImmediate();
         };
         sent.push({ sequence, messages: messages.map(String), finish });
       });
     const getBatches = () =>
       sent.map(({ sequence, messages }) => `${sequence}:${messages.map((text) => text[0]).join("")}`);
-    return { writer: new Writer(result, sendBatch, { maxInFlightCount, maxBufferedBytes }), sent, getBatches };
+    return {
+      writer: new Writer("id", result, sendBatch, { maxInFlightCount, maxBatchSize: 64 << 10, maxBufferedBytes }),
+      sent,
+      getBatches,
+    };
   }
 
   test("batches only the appends that wait, up to 64 KiB", async () => {

@@ -1,0 +1,99 @@
+// What only the transport over fetch does. Its option `fetch` stands for the network and for proxies.
+import { expect, test, vi } from "vitest";
+import loadXxhash from "xxhash-wasm";
+import * as qcommit from "../src/index.js";
+import { computeXxh64 } from "../src/xxh64.js";
+import { decodeMessages, useCluster } from "./cluster.js";
+import { findFreePort } from "./web.js";
+
+const cluster = useCluster();
+
+type Fetch = NonNullable<qcommit.ClientOptions["fetch"]>;
+
+/** Returns a client whose next requests use `steps` in turn, and then the global fetch. */
+async function connectWithSteps(...steps: Fetch[]): Promise<qcommit.QcommitClient> {
+  const sendRequest: Fetch = (url, init) => ((!url.endsWith("/ping") && steps.shift()) || fetch)(url, init);
+  return cluster.connect({ endpoints: cluster.urls, fetch: sendRequest });
+}
+
+const loseResponse: Fetch = (url, init) =>
+  fetch(url, init).then(() => Promise.reject(new TypeError("Failed to fetch")));
+const answerWith = (status: number) => () => Promise.resolve(new Response("<html>", { status }));
+const neverAnswer: Fetch = (_, { signal }) =>
+  new Promise((_, reject) => signal?.addEventListener("abort", () => reject(new Error("aborted"))));
+
+test("computes XXH64 for every length of the last block", async () => {
+  const xxhash = await loadXxhash();
+  for (let length = 0; length < 200; length++) {
+    const text = "ü😀 chat/".repeat(20).slice(0, length).toWellFormed();
+    expect(computeXxh64(text)).toBe(xxhash.h64(text));
+  }
+});
+
+test("applies a commit once through lost responses, errors of a proxy and silence", async () => {
+  const client = await connectWithSteps(loseResponse, answerWith(502), answerWith(200), neverAnswer, loseResponse);
+  const results = await Promise.all([
+    client.commit("lost", ["a"], { expectedVersion: 0 }),
+    client.commit("lost", ["b"]),
+  ]);
+  expect(results).toMatchObject([{ firstIndex: 0 }, { firstIndex: 1 }]);
+  expect(decodeMessages(await client.readAll("lost"))).toEqual(["a", "b"]);
+});
+
+test("keeps the call order when a waiting write is aborted", async () => {
+  const client = await connectWithSteps(answerWith(502), answerWith(502), answerWith(502));
+  const controller = new AbortController();
+  const commits = ["a", "b", "c"].map((message) =>
+    client.commit("aborted", [message], { signal: message === "b" ? controller.signal : undefined }),
+  );
+  controller.abort();
+  expect(await Promise.allSettled(commits)).toMatchObject([{}, { reason: { code: "unavailable" } }, {}]);
+  expect(decodeMessages(await client.readAll("aborted"))).toEqual(["a", "c"]);
+});
+
+test("reports a refusal after a lost response as an unknown outcome", async () => {
+  const refusedClient = await connectWithSteps(answerWith(413), loseResponse, answerWith(413));
+  await expect(refusedClient.commit("refused", ["a"])).rejects.toBeInstanceOf(qcommit.TooLargeError);
+  await expect(refusedClient.commit("refused", ["a"])).rejects.toBeInstanceOf(qcommit.OutcomeUnknownError);
+
+  const takeOver: Fetch = (url, init) => cluster.client.acquireWriter("refused").then(() => fetch(url, init));
+  const writer = await (await connectWithSteps(fetch, loseResponse, takeOver)).acquireWriter("refused");
+  await expect(writer.commit(["b"])).rejects.toMatchObject({ code: "outcome_unknown", isFenced: true });
+  expect(decodeMessages(await cluster.client.readAll("refused"))).toEqual(["a", "b"]);
+});
+
+test("watches by long polls if a proxy withholds event streams", async () => {
+  const sendRequest: Fetch = (url, init) => (url.includes("/watch?") ? neverAnswer : fetch)(url, init);
+  const pages = (await cluster.connect({ endpoints: cluster.urls, fetch: sendRequest })).watch("buffered");
+  for (const message of ["a", "b"]) {
+    const [{ value }] = await Promise.all([pages.next(), cluster.client.commit("buffered", [message])]);
+    expect(value && decodeMessages(value)).toEqual([message]);
+  }
+  await pages.return();
+});
+
+test("receives many commits through one event stream", async () => {
+  const sendRequest = vi.fn<Fetch>(fetch);
+  const client = await cluster.connect({ endpoints: cluster.urls, fetch: sendRequest });
+  await cluster.client.commit("streamed", ["0"]);
+  for await (const { nextIndex } of client.watch("streamed", { limit: 20 })) {
+    await cluster.client.commit("streamed", [`${nextIndex}`]);
+  }
+  const paths = sendRequest.mock.calls.map(([url]) => new URL(url).pathname);
+  expect(paths.filter((path) => path !== "/v1/ping")).toEqual(["/v1/read", "/v1/watch"]);
+});
+
+test("connects past dead endpoints, and names the cause if none is usable", async () => {
+  const deadUrl = `http://127.0.0.1:${await findFreePort()}`;
+  await (await cluster.connect({ endpoints: [deadUrl, deadUrl, `${cluster.urls[0]}/`] })).commit("connected", []);
+  const connect = (options: qcommit.ClientOptions) => cluster.connect({ connectTimeoutMs: 3000, ...options });
+  await Promise.all([
+    expect(connect({ endpoints: [deadUrl] })).rejects.toThrow("ECONNREFUSED"),
+    expect(connect({ endpoints: [`${cluster.urls[0]}/v1`] })).rejects.toThrow("does not exist"),
+    expect(connect({ endpoints: cluster.urls, fetch: answerWith(200) })).rejects.toThrow("is not that of a node"),
+    expect(connect({ endpoints: [deadUrl, "127.0.0.1:1"] })).rejects.toThrow("endpoints[1]"),
+    expect(connect({ endpoints: ["http://user:secret@127.0.0.1:1"] })).rejects.toThrow('"http://...@127.0.0.1:1"'),
+    expect(connect({ endpoints: [deadUrl], tls: {} })).rejects.toThrow("tls is set"),
+    expect(connect({ endpoints: cluster.endpoints, fetch })).rejects.toThrow("fetch is set"),
+  ]);
+});
