@@ -72,7 +72,8 @@ func (c *Call) Execute(ctx context.Context, operation backend.Message) (backend.
 	}
 	for run.submitWrites(); !c.isAnswered; run.submitWrites() {
 		if c.query != nil {
-			c.query.continueRead(c.waitForSnapshot(), false)
+			c.query.setConfirmation(c.waitForSnapshot())
+			c.query.continueRead()
 		} else {
 			c.continueWrite(&run, c.waitForWrite())
 		}

@@ -30,6 +30,8 @@ type outbox struct {
 	// wakeSender does not block, and is called without the mutex.
 	wakeSender   func()
 	wakeReceiver sched.Signal
+	// isReceiverWaiting is set before each wait for wakeReceiver. It saves each send the cache misses of a Notify.
+	isReceiverWaiting atomic.Bool
 	// requestCount is the number of admitted requests whose responses are unsent. It increases only
 	// under mutex.
 	requestCount atomic.Int64
@@ -184,7 +186,9 @@ func (o *outbox) releaseBatch() {
 	}
 	o.unsent.addSize(-estimateQueuedSize(o.batch.Responses...))
 	o.requestCount.Add(-int64(len(o.batch.Responses)))
-	o.wakeReceiver.Notify()
+	if o.isReceiverWaiting.Swap(false) {
+		o.wakeReceiver.Notify()
+	}
 	o.batch.Responses = slices.Delete(o.batch.Responses, 0, len(o.batch.Responses))
 	o.batch = pb.ResponseBatch{Responses: o.batch.Responses}
 	o.outlet.ReleasePushes(o.pushes)

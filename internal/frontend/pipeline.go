@@ -37,6 +37,9 @@ import (
 
 type message = backend.Message
 
+// maxIdleTaskCount covers the reads that a busy node has waiting for its disk at once.
+const maxIdleTaskCount = 64
+
 // ErrDraining is the error of requests and streams that end because the node shuts down.
 var ErrDraining = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is shutting down")
 
@@ -80,6 +83,8 @@ type Pipeline struct {
 	Directory *routing.Directory
 
 	runtime sched.Runtime
+	// tasks runs the senders and the queries of streams.
+	tasks   *sched.TaskPool
 	routers *routerSet
 	// results has the results of all streams. Each Call has its own queue.
 	results    *backend.ResultQueue
@@ -111,7 +116,6 @@ func New(options Options) *Pipeline {
 			Leaderships: options.Leaderships, CoreCount: options.CoreCount,
 		}),
 		collector: submissionCollector{backend: options.Backend},
-		senders:   sendQueue{runtime: runtime, maxSenderCount: max(1, options.CoreCount/2)},
 		lag:       inputLag{runtime: runtime},
 	}
 	p.Limiter = capacity.NewLimiter(capacity.Options{
@@ -125,6 +129,8 @@ func New(options Options) *Pipeline {
 	p.routers = newRouterSet(options, p.Directory)
 	p.ctx, p.stopTasks = context.WithCancel(context.Background())
 	p.draining, p.startDraining = context.WithCancel(p.ctx)
+	p.tasks = sched.NewTaskPool(p.ctx, runtime, maxIdleTaskCount)
+	p.senders = sendQueue{tasks: p.tasks, maxSenderCount: max(1, options.CoreCount*3/4)}
 	runtime.Go(func() { p.Limiter.RunDispatcher(p.ctx) })
 	runtime.Go(func() { p.Directory.Run(p.draining) })
 	runtime.Go(p.handleResults)

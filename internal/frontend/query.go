@@ -16,7 +16,7 @@ import (
 )
 
 // query is a request other than a commit or the delete of one session. It has a task while it runs, unless it is a
-// read that Pipeline.handleResults answers from memory.
+// read that a task of Pipeline.senders answers from memory.
 type query struct {
 	request
 	operation message
@@ -69,13 +69,16 @@ func (r *request) startQuery(run *requestRun, content requestContent) *pb.Error 
 	return nil
 }
 
-// continueRead handles the backend's answer to the submission of a read. With triesMemory it may read a small page on
-// the calling task.
-func (q *query) continueRead(confirmation backend.Result, triesMemory bool) {
+// setConfirmation takes the backend's answer to the submission of a read. continueRead follows.
+func (q *query) setConfirmation(confirmation backend.Result) {
 	q.confirmation, q.confirmationTime = confirmation, q.getAge()-q.queueTime
+}
+
+// continueRead may read a small page on the calling task. A Call has its own task, which may also forward.
+func (q *query) continueRead() {
 	// From here on the read may wait for the object store, whose outage must not delay other requests.
 	q.execution.Release()
-	if !triesMemory || !q.tryFinishRead() {
+	if q.caller.isCall() || !q.tryFinishRead() {
 		q.caller.source.runQuery(q)
 	}
 }

@@ -6,22 +6,18 @@ import (
 	"github.com/qcommit/qcommit/internal/session"
 )
 
-// maxInlineReadCount bounds the reads from memory that delay the next batch of results. Starting a task costs more
-// than such a read, but many reads need more than one core. See journal/capacity.md.
-const maxInlineReadCount = 4
-
-// handleResults is the task that completes the writes, pushes them and continues the reads of all streams.
+// handleResults is the task that completes the writes, pushes them and queues the reads of all streams.
 func (p *Pipeline) handleResults() {
 	for p.ctx.Err() == nil {
-		results, readCount := p.results.Take(p.ctx, sched.NoTimeout), 0
-		for _, result := range results {
+		for _, result := range p.results.Take(p.ctx, sched.NoTimeout) {
 			switch owner := result.Owner.(type) {
 			case *writeGroup:
 				owner.finishWrite(result.Response)
 			case *capacity.Pool:
 				owner.ReportEvent(capacity.EventLoopIteration)
 			case *query:
-				readCount++
+				owner.setConfirmation(result)
+				p.senders.addRead(owner)
 			case *session.AppliedWrites:
 				p.subscriptions.HandleWrites(owner)
 			case *session.Progress:
@@ -31,12 +27,5 @@ func (p *Pipeline) handleResults() {
 			}
 		}
 		p.senders.runSenders()
-		// The reads that get a task start first, so that they do not wait for the others.
-		for _, result := range results {
-			if q, isRead := result.Owner.(*query); isRead {
-				q.continueRead(result, readCount <= maxInlineReadCount)
-				readCount--
-			}
-		}
 	}
 }

@@ -7,62 +7,94 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
-// streamsPerSender is the number of waiting streams for which one more task sends.
-const streamsPerSender = 32
+const (
+	// workPerSender is the waiting work for which one more task sends. Its unit is the send of one stream.
+	workPerSender = 32
+	// readWork is the work of a read from memory with its send.
+	readWork = 3
+)
 
-// sendQueue holds the streams that have new responses, and shares their system calls among a few tasks.
+// sendQueue holds the streams that have new responses and the reads that have a snapshot, and shares that work among a
+// few tasks. Streams go first, so that no number of reads delays the acknowledgment of a commit.
 type sendQueue struct {
-	runtime        sched.Runtime
+	tasks          *sched.TaskPool
 	maxSenderCount int
 
-	mutex sync.Mutex // guards the fields below
-	// The senders have taken streams[:takenCount], and may take streams[:readyCount]. The others are still collecting
-	// responses.
-	streams                             []*Stream
-	takenCount, readyCount, senderCount int
+	mutex       sync.Mutex // guards the fields below
+	streams     stagedList[*Stream]
+	reads       stagedList[*query]
+	senderCount int
+}
+
+// stagedList is a queue whose new values can be taken only after publishValues. Until then a stream collects more
+// responses.
+type stagedList[T any] struct {
+	values                     []T
+	takenCount, publishedCount int
+}
+
+// publishValues returns the number of values that can be taken.
+func (l *stagedList[T]) publishValues() int {
+	if 2*l.takenCount >= len(l.values) {
+		l.values, l.takenCount = slices.Delete(l.values, 0, l.takenCount), 0
+	}
+	l.publishedCount = len(l.values)
+	return l.publishedCount - l.takenCount
+}
+
+// takeValue returns the zero value if there is no published one.
+func (l *stagedList[T]) takeValue() (value T) {
+	if l.takenCount < l.publishedCount {
+		value, l.values[l.takenCount] = l.values[l.takenCount], value
+		l.takenCount++
+	}
+	return value
 }
 
 // addStream must be followed by startSenders or runSenders.
 func (q *sendQueue) addStream(s *Stream) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.streams = append(q.streams, s)
+	q.streams.values = append(q.streams.values, s)
 }
 
-// startSenders has other tasks send for the added streams.
+// addRead must be followed by startSenders or runSenders.
+func (q *sendQueue) addRead(read *query) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.reads.values = append(q.reads.values, read)
+}
+
+// startSenders has other tasks do the added work.
 func (q *sendQueue) startSenders() {
 	newCount, _ := q.reserveSenders()
 	for range newCount {
-		q.runtime.Go(q.runSender)
+		q.tasks.Go(q.runSender)
 	}
 }
 
-// runSenders is startSenders, except that the calling task sends for a few streams itself, which saves a wake-up.
+// runSenders is startSenders, except that the calling task does a little work itself, which saves a wake-up.
 func (q *sendQueue) runSenders() {
-	newCount, streamCount := q.reserveSenders()
-	if newCount == 1 && streamCount <= streamsPerSender {
-		for range streamsPerSender + 1 {
+	newCount, work := q.reserveSenders()
+	if newCount == 1 && work <= workPerSender {
+		for range workPerSender + 1 {
 			if !q.sendNext() {
 				return
 			}
 		}
 	}
 	for range newCount {
-		q.runtime.Go(q.runSender)
+		q.tasks.Go(q.runSender)
 	}
 }
 
-func (q *sendQueue) reserveSenders() (newCount, streamCount int) {
+func (q *sendQueue) reserveSenders() (newCount, work int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if 2*q.takenCount >= len(q.streams) {
-		q.streams, q.takenCount = slices.Delete(q.streams, 0, q.takenCount), 0
-	}
-	q.readyCount = len(q.streams)
-	streamCount = q.readyCount - q.takenCount
-	newCount = max(0, min((streamCount+streamsPerSender-1)/streamsPerSender, q.maxSenderCount)-q.senderCount)
+	work = q.streams.publishValues() + readWork*q.reads.publishValues()
+	newCount = max(0, min((work+workPerSender-1)/workPerSender, q.maxSenderCount)-q.senderCount)
 	q.senderCount += newCount
-	return newCount, streamCount
+	return newCount, work
 }
 
 func (q *sendQueue) runSender() {
@@ -70,19 +102,28 @@ func (q *sendQueue) runSender() {
 	}
 }
 
-// sendNext returns false, and ends the calling sender, if no stream is ready.
+// sendNext returns false, and ends the calling sender, if no work is published.
 func (q *sendQueue) sendNext() bool {
-	q.mutex.Lock()
-	if q.takenCount == q.readyCount {
-		q.senderCount--
-		q.mutex.Unlock()
+	switch s, read := q.takeWork(); {
+	case s != nil:
+		s.isSendScheduled.Store(false)
+		s.options.WakeSender()
+	case read != nil:
+		read.continueRead()
+	default:
 		return false
 	}
-	s := q.streams[q.takenCount]
-	q.streams[q.takenCount] = nil
-	q.takenCount++
-	q.mutex.Unlock()
-	s.isSendScheduled.Store(false)
-	s.options.WakeSender()
 	return true
+}
+
+func (q *sendQueue) takeWork() (s *Stream, read *query) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if s = q.streams.takeValue(); s == nil {
+		read = q.reads.takeValue()
+	}
+	if s == nil && read == nil {
+		q.senderCount--
+	}
+	return s, read
 }

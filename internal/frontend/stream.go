@@ -33,10 +33,6 @@ type Stream struct {
 	// isSendScheduled is set while the stream is in Pipeline.senders, or a timer will add it.
 	isSendScheduled atomic.Bool
 
-	// The receiver owns these fields, which it reuses so that they need no allocation.
-	envelope pb.Request
-	request  request
-	run      requestRun
 	// The dispatcher owns resumed, which is nil unless the stream is part of its current round.
 	resumed *resumedRun
 }
@@ -130,7 +126,7 @@ func (s *Stream) addQuery(q *query) (err *pb.Error) {
 	return nil
 }
 
-func (s *Stream) runQuery(q *query) { s.pipeline.runtime.Go(q.run) }
+func (s *Stream) runQuery(q *query) { s.pipeline.tasks.Go(q.run) }
 
 func (s *Stream) finishQuery(q *query, result message, err *pb.Error) {
 	if report.IsLongCall(q.label) {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
+	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -20,6 +22,9 @@ const (
 	MaxStreamRequestCount = 32768
 	// MaxSubmissionCount bounds the writes of one backend.Submission.
 	MaxSubmissionCount = 4096
+	// maxUnreservedBatchSize bounds a batch that takes no request memory. Only a write that holds execution capacity
+	// retains it, or a request that stops its stream's input, so such batches are bounded without a reservation.
+	maxUnreservedBatchSize = 4 << 10
 	// maxWatchedRouteSize bounds the encoding of a watched route, and maxWatchedAddressCount its addresses.
 	maxWatchedRouteSize    = 4 << 10
 	maxWatchedAddressCount = 16
@@ -43,15 +48,28 @@ func (b *receivedBatch) release() {
 	}
 }
 
+// batchScratch is the state of a receiver during one batch. Unlike fields of a Stream, a pooled one is in the
+// processor's cache.
+type batchScratch struct {
+	envelope pb.Request
+	request  request
+	run      requestRun
+}
+
+var batchScratchPool = sync.Pool{New: func() any { return new(batchScratch) }}
+
 // TryReceiveBatch copies and processes an encoded RequestBatch during a pass, unless the stream would have to wait.
 // Pipeline.FinishPass submits its requests. data has at most MaxSubmissionCount of them.
 func (s *Stream) TryReceiveBatch(data []byte) (isReceived bool, err error) {
 	if !s.outbox.hasCapacity() {
 		return false, nil
 	}
-	memory, isAcquired := s.hop.Requests.GetClass(len(data)).TryAcquire(s.GetConnectionKey(), max(len(data), 1))
-	if !isAcquired {
-		return false, nil
+	var memory capacity.Grant
+	if len(data) > maxUnreservedBatchSize {
+		memory, _ = s.hop.Requests.GetClass(len(data)).TryAcquire(s.GetConnectionKey(), len(data))
+		if !memory.IsHeld() {
+			return false, nil
+		}
 	}
 	buffer := Buffer{grpcwire.BufferPool.Get(len(data)), memory}
 	copy(*buffer.Data, data)
@@ -106,7 +124,8 @@ func (s *Stream) waitUntil(condition func() bool) error {
 		defer input.Release()
 	}
 	for !condition() {
-		if !s.outbox.wakeReceiver.Wait(s.ctx, sched.NoTimeout) {
+		s.outbox.isReceiverWaiting.Store(true)
+		if !condition() && !s.outbox.wakeReceiver.Wait(s.ctx, sched.NoTimeout) {
 			return s.ctx.Err()
 		}
 	}
@@ -138,17 +157,19 @@ func (s *Stream) processBatch(buffer Buffer, isInPass bool) error {
 		s.outbox.addPing()
 		return nil
 	}
-	s.run = requestRun{caller: &s.Caller, isCollected: isInPass}
-	err = s.processRequests(requestCount, request{
+	scratch := batchScratchPool.Get().(*batchScratch)
+	scratch.run = requestRun{caller: &s.Caller, isCollected: isInPass}
+	err = s.processRequests(scratch, requestCount, request{
 		caller: &s.Caller, token: s.origin.Token, principal: principal, batch: batch, startTime: startTime,
 	})
-	s.envelope, s.request = pb.Request{}, request{}
+	*scratch = batchScratch{}
+	batchScratchPool.Put(scratch)
 	return err
 }
 
 // processRequests admits the requests of a batch, which have the fields of common in common.
-func (s *Stream) processRequests(requestCount int, common request) error {
-	run := &s.run
+func (s *Stream) processRequests(scratch *batchScratch, requestCount int, common request) error {
+	run := &scratch.run
 	for field := range iterateFields(*common.batch.buffer.Data) {
 		if field.number != batchRequestsField {
 			continue
@@ -163,8 +184,8 @@ func (s *Stream) processRequests(requestCount int, common request) error {
 				return err
 			}
 		}
-		s.request = common
-		s.processRequest(&s.request, field.value)
+		scratch.request = common
+		s.processRequest(scratch, field.value)
 		run.expectedCount--
 		if run.expectedCount == 0 {
 			run.finish()
@@ -176,12 +197,12 @@ func (s *Stream) processRequests(requestCount int, common request) error {
 	return nil
 }
 
-func (s *Stream) processRequest(r *request, encoded []byte) {
-	envelope := &s.envelope
+func (s *Stream) processRequest(scratch *batchScratch, encoded []byte) {
+	r, envelope, run := &scratch.request, &scratch.envelope, &scratch.run
 	err := decodeRequest(encoded, envelope)
 	r.id, r.size = envelope.Id, len(encoded)
 	if err != nil {
-		s.run.refuseRequest(r, err)
+		run.refuseRequest(r, err)
 		return
 	}
 	content := requestContent{operation: getOperation(envelope), envelope: envelope, encoded: encoded}
@@ -198,10 +219,10 @@ func (s *Stream) processRequest(r *request, encoded []byte) {
 	}
 	if err != nil {
 		s.EndInput(err)
-		s.run.refuseRequest(r, err)
+		run.refuseRequest(r, err)
 		return
 	}
-	r.admit(&s.run, content)
+	r.admit(run, content)
 }
 
 // watchRoutes adds the watches of an encoded Routes, and answers those that it already can. It decodes one route at a

@@ -27,8 +27,9 @@ type requestRun struct {
 // writeGroup is the backend.Sink.Owner of the writes of one submission. Write.RequestID is an index of requests.
 type writeGroup struct {
 	requests []request
-	// initialRequests saves an allocation for a submission of one write.
+	// These arrays save two allocations for a submission of one write.
 	initialRequests [1]request
+	initialWrites   [1]backend.Write
 }
 
 func (r *request) startWrite(run *requestRun, content requestContent) *pb.Error {
@@ -82,7 +83,8 @@ func (g *writeGroup) finishWrite(response *pb.Response) {
 
 func (run *requestRun) addWrite(r *request, write backend.Write) {
 	if run.group == nil {
-		run.writes, run.group = make([]backend.Write, 0, run.expectedCount), new(writeGroup)
+		run.group = new(writeGroup)
+		run.writes = slices.Grow(run.group.initialWrites[:0], run.expectedCount)
 		run.group.requests = slices.Grow(run.group.initialRequests[:0], run.expectedCount)
 	}
 	r.batch.retain()
