@@ -33,6 +33,10 @@ export class EventStream {
     this.#path = `watch?${query.toString()}`;
   }
 
+  get isOpen(): boolean {
+    return this.#reader !== undefined && !this.#controller.signal.aborted;
+  }
+
   /** Returns the next encoded page, or else the reason why the stream has ended. */
   async readPage(interruption: Interruption): Promise<Buffer | pb.Error> {
     const result = await this.#readEvent(interruption).catch((error: unknown) =>

@@ -23,6 +23,9 @@ const maxAttemptTimeoutMs = 2000;
 /** `fetch` reports no progress of an upload, so an attempt gets the time of one at this rate. */
 const minUploadBytesPerMs = 128;
 
+/** An event stream that nobody reads for this long is closed, so that an abandoned watch lets the process exit. */
+const idleStreamTimeoutMs = 2000;
+
 /** The last write to a session. `completion` resolves when it and all earlier writes have ended. */
 interface LastWrite {
   completion: Promise<unknown>;
@@ -117,7 +120,11 @@ export class FetchTransport implements Transport {
     };
     let pageCount = 0;
     return {
-      takePage: () => (pageCount++ === 0 ? takeResponse() : takePush()),
+      async takePage() {
+        const page = await (pageCount++ === 0 ? takeResponse() : takePush());
+        if (stream?.isOpen) interruption.startStep(idleStreamTimeoutMs, () => stream?.close());
+        return page;
+      },
       cancel: () => {
         stream?.close();
         interruption.dispose();

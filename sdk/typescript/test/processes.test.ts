@@ -1,11 +1,12 @@
 import { join } from "node:path";
 import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { type ClientOptions, QcommitClient } from "../src/index.js";
-import { decodeMessages, runFile, useCluster } from "./cluster.js";
+import { decodeMessages, runFile, TestCluster, useCluster } from "./cluster.js";
 import { useSecuredCluster } from "./secured-cluster.js";
 
 const cluster = useCluster();
-const securedOptions = useSecuredCluster();
+const securedCluster = new TestCluster();
+const securedOptions = useSecuredCluster(securedCluster);
 const concurrentProcessCount = 4;
 const processCount = Number(process.env.QCOMMIT_TEST_PROCESS_COUNT ?? 12);
 
@@ -14,9 +15,9 @@ beforeAll(async () => {
 });
 
 /** Returns the output of process-worker.js, and fails unless the process exits by itself. */
-async function runJob({ tls, ...options }: ClientOptions, job: object): Promise<string> {
+async function runJob({ tls, ...options }: ClientOptions, job: object, variables = {}): Promise<string> {
   const jsonOptions = { ...options, connectTimeoutMs: 20_000, tls: tls && { ca: String(tls.ca) } };
-  const env = { ...process.env, QCOMMIT_TEST_JOB: JSON.stringify({ ...job, options: jsonOptions }) };
+  const env = { ...process.env, ...variables, QCOMMIT_TEST_JOB: JSON.stringify({ ...job, options: jsonOptions }) };
   const scriptPath = join(import.meta.dirname, "process-worker.js");
   const { stdout, stderr } = await runFile(process.execPath, [scriptPath], { env, timeout: 25_000 });
   expect(stderr).toBe("");
@@ -54,6 +55,18 @@ describe.each<[string, () => ClientOptions]>([
   test("keeps the process alive during a long poll", async () => {
     expect(await runJob(getOptions(), { mode: "poll", sessionId: "tenant/poll" })).toBe("poll\n");
   });
+});
+
+test("watches over HTTPS with a token, and exits without close", async () => {
+  const options = {
+    endpoints: securedCluster.urls.map((url) => url.replace("http", "https")),
+    token: securedOptions.token,
+  };
+  const job = { mode: "watch", sessionId: "tenant/https" };
+  const variables = { NODE_EXTRA_CA_CERTS: join(securedCluster.directory, "credentials/ca.crt") };
+  expect(await runJob(options, job, variables)).toBe("pushed\n");
+  await expect(runJob(options, { ...job, sessionId: "other" }, variables)).rejects.toThrow("PermissionDeniedError");
+  await expect(runJob({ ...options, token: "wrong" }, job, variables)).rejects.toThrow("UnauthenticatedError");
 });
 
 test("exits although a node does not read an abandoned commit", async () => {

@@ -6,8 +6,7 @@ import type { ClientOptions } from "../src/index.js";
 import { binaryPath, runFile, TestCluster } from "./cluster.js";
 
 /** Runs three nodes with TLS during the current suite. The result then has a token for the prefix "tenant/". */
-export function useSecuredCluster(): ClientOptions {
-  const cluster = new TestCluster();
+export function useSecuredCluster(cluster = new TestCluster()): ClientOptions {
   const options: ClientOptions = { endpoints: [] };
 
   beforeAll(async () => {
