@@ -13,6 +13,7 @@ import (
 
 func TestCursorFileIsSavedBeforeTheFirstMessage(t *testing.T) {
 	cluster := fakecluster.Start(t, 1)
+	cluster.IgnoreSubscriptions() // A long poll shows that the command has processed every page.
 	t.Setenv("QCOMMIT_ENDPOINTS", strings.Join(cluster.Addresses, ","))
 	// runUntilLongPoll interrupts a command once it waits for messages.
 	runUntilLongPoll := func(arguments ...string) string {

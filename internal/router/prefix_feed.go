@@ -81,6 +81,8 @@ func (r *Router) NewPrefixFeed(
 			positions, f.clusterID = cursor.Positions, cmp.Or(clusterID, cursor.ClusterID)
 		}
 	}
+	// With the partition map, which a node has locally, all ranges start at once. Without it they start in turn.
+	_ = r.Connect(ctx)
 	f.ctx, f.cancel = context.WithCancel(ctx)
 	for _, position := range positions {
 		f.ranges = append(f.ranges, f.divideRange(position)...)

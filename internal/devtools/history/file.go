@@ -59,7 +59,7 @@ func Read(source io.Reader) ([]Operation, error) {
 }
 
 func (o *Operation) validateFields() error {
-	hasSession := slices.Contains([]Kind{KindCommit, KindDelete, KindRead, KindStat}, o.Kind)
+	hasSession := slices.Contains([]Kind{KindCommit, KindDelete, KindRead, KindStat, KindWatch}, o.Kind)
 	switch {
 	case !hasSession && !slices.Contains([]Kind{KindList, KindFlush, KindExport}, o.Kind):
 		return fmt.Errorf("unknown kind %q", o.Kind)

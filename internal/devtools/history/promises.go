@@ -29,6 +29,7 @@ func (s *sessionHistory) checkPromises() {
 	for _, observer := range s.events {
 		messages := observer.getObservedMessages()
 		s.checkVisibility(observer, commits, deletes)
+		s.checkWatchedState(observer, commits, deletes)
 		s.checkContent(observer, messages)
 		s.checkAtomicity(observer, messages, removals)
 		s.checkRemovals(observer, messages, removals, removers)

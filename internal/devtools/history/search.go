@@ -48,8 +48,12 @@ func (s *sessionHistory) checkModel(stepLimit int) {
 		"%s; the end of the longest valid order and the next operations follow", message)
 }
 
-// constrainsState is false for a write that was refused regardless of the session's state.
+// constrainsState is false for a write that was refused regardless of the session's state. The pages of a watch all
+// overlap, which no search can afford, so checkWatchedState takes its place for them.
 func (e *event) constrainsState() bool {
+	if e.Kind == KindWatch {
+		return false
+	}
 	switch e.Error {
 	case "", errorUnknown, errorNotFound, errorConflict, errorReused, errorReplayed:
 		return true

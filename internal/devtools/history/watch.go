@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,8 +10,43 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// Each page of a watch is a state that its session had after the watch started, so Check takes it as a read. The types
-// of this file check what a sequence of pages promises: no gap, no duplicate, and no omitted session.
+// Each page of a watch is a state that its session had after the watch started, so Check takes it like a read. The
+// types of this file check what a sequence of pages promises: no gap, no duplicate, and no omitted session.
+
+// KindWatch is the page of a watch, or one change in that of a prefix watch.
+const KindWatch Kind = "watch"
+
+func newWatchedRead(call Call, sessionID string, page *pb.ReadResponse, err error) Operation {
+	read := NewRead(call, &pb.ReadRequest{SessionId: sessionID, FromIndex: &page.FirstIndex}, page, err)
+	read.Kind = KindWatch
+	return read
+}
+
+// checkWatchedState requires that a write which had started explains the state in the page of a watch. commits has the
+// acknowledged ones, sorted by version.
+func (s *sessionHistory) checkWatchedState(page *event, commits, deletes []*event) {
+	if page.Kind != KindWatch {
+		return
+	}
+	hasStarted := func(write *event) bool { return write.CallTime <= page.ReturnTime }
+	index, isAcknowledged := slices.BinarySearchFunc(commits, page.Result.Version,
+		func(commit *event, version uint64) int { return cmp.Compare(commit.Result.Version, version) })
+	var isExplained bool
+	switch {
+	case page.Error == errorNotFound:
+		isExplained = slices.ContainsFunc(deletes, hasStarted)
+	case isAcknowledged:
+		isExplained = hasStarted(commits[index]) &&
+			(page.Result.HasMore || page.Result.NextIndex == commits[index].Result.NextIndex)
+	default:
+		isExplained = slices.ContainsFunc(s.events, func(e *event) bool {
+			return e.Kind == KindCommit && e.Error == errorUnknown && hasStarted(e)
+		})
+	}
+	if !isExplained {
+		s.reportViolation(PropertyLinearizability, []*event{page}, "no write explains the page of a watch")
+	}
+}
 
 // SessionMirror is what the watcher of a session has derived from its pages. The zero value has no page.
 type SessionMirror struct {
@@ -23,7 +59,7 @@ type SessionMirror struct {
 // AddPage returns the read that page amounts to, or an error if page does not continue the previous one. call starts
 // with the watch.
 func (m *SessionMirror) AddPage(call Call, sessionID string, page *pb.ReadResponse) (Operation, error) {
-	read := NewRead(call, &pb.ReadRequest{SessionId: sessionID, FromIndex: &page.FirstIndex}, page, nil)
+	read := newWatchedRead(call, sessionID, page, nil)
 	if last := m.lastPage; last != nil {
 		isAppend := page.RewriteVersion == last.RewriteVersion && page.FirstIndex == last.NextIndex
 		if page.Version < last.Version || page.FirstIndex > last.NextIndex || isAppend == page.Truncated {
@@ -96,7 +132,7 @@ func (m *PrefixMirror) AddPage(call Call, page *pb.WatchPrefixResponse) (reads [
 		if change.Deleted {
 			err = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_FOUND}
 		}
-		reads = append(reads, NewRead(call, &pb.ReadRequest{SessionId: change.SessionId, FromIndex: &change.NextIndex},
+		reads = append(reads, newWatchedRead(call, change.SessionId,
 			&pb.ReadResponse{Version: change.Version, FirstIndex: change.NextIndex, NextIndex: change.NextIndex}, err))
 	}
 	return reads, nil
