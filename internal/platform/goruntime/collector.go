@@ -26,35 +26,46 @@ func readMetric(name string) uint64 {
 // path, it also prefaults a heap of at least minHeapSize with huge pages, up to the size at which the next
 // collection starts and at twice the allocation rate. MinimizeIdleMemory suspends both.
 func StartHeapTuning() {
-	startTime, startSize := time.Now(), readMetric("/gc/heap/allocs:bytes")
+	const sizeMetric, countMetric = "/gc/heap/allocs:bytes", "/gc/heap/allocs:objects"
+	startTime, startSize, startCount := time.Now(), readMetric(sizeMetric), readMetric(countMetric)
 	finishCycle := func() {
 		defer StartHeapTuning()
 		elapsed := time.Since(startTime)
-		adjustHeap(float64(readMetric("/gc/heap/allocs:bytes")-startSize)/elapsed.Seconds(), elapsed)
+		adjustHeap(allocationRate{
+			size:        float64(readMetric(sizeMetric)-startSize) / elapsed.Seconds(),
+			objectCount: float64(readMetric(countMetric)-startCount) / elapsed.Seconds(),
+		}, elapsed)
 	}
 	runtime.AddCleanup(new([64]byte), func(struct{}) { go finishCycle() }, struct{}{})
 }
 
-func adjustHeap(allocationRate float64, elapsed time.Duration) {
+func adjustHeap(rate allocationRate, elapsed time.Duration) {
 	if isProcessIdle() {
 		applyIdleGCPercent()
 		getRegion().restartPrefault()
 		return
 	}
-	updateGCPercent(allocationRate, elapsed)
+	updateGCPercent(rate, elapsed)
 	if goal := readMetric("/gc/heap/goal:bytes"); goal >= minHeapSize {
-		getRegion().prefault(goal, max(2*allocationRate, minPrefaultRate))
+		getRegion().prefault(goal, max(2*rate.size, minPrefaultRate))
 	}
 }
 
-// updateGCPercent takes the allocated bytes per second and the duration of the last collection cycle.
-func updateGCPercent(allocationRate float64, elapsed time.Duration) {
+// updateGCPercent takes the rate and the duration of the last collection cycle.
+func updateGCPercent(rate allocationRate, elapsed time.Duration) {
 	mutex.Lock()
 	defer mutex.Unlock()
-	setMemoryLimit(int64(readMetric("/gc/heap/live:bytes")))
+	liveSize := int64(readMetric("/gc/heap/live:bytes"))
+	setMemoryLimit(currentPolicy.fitLoad(liveSize, rate).GetHeapLimit(currentCgroupLimit) + currentPolicy.BallastSize)
 	// The interval grows in steps, so that a short burst of allocations maps little memory.
 	interval := min(3*elapsed, currentPolicy.CollectionInterval)
-	setGCPercent(max(defaultGCPercent, currentPolicy.GCPercent, getGCPercent(allocationRate*interval.Seconds())))
+	percent := max(defaultGCPercent, currentPolicy.GCPercent, getGCPercent(rate.size*interval.Seconds()))
+	// The goal stays below the limit, unless that would take half of the room above the live heap.
+	limit := float64(readMetric("/gc/gomemlimit:bytes"))
+	if maxGrowth := limit*maxGoalPercent/100 - float64(liveSize); 2*maxGrowth > limit-float64(liveSize) {
+		percent = min(percent, getGCPercent(maxGrowth))
+	}
+	setGCPercent(percent)
 }
 
 // getGCPercent returns the percentage at which the heap grows by growthSize bytes before the next collection.

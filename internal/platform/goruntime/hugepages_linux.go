@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxRegionSize covers a node's default memory limit.
-	maxRegionSize = 1536 << 20
+	// maxRegionSize covers the largest heap of a node with the default settings.
+	maxRegionSize = 2560 << 20
 	pageSize      = 2 << 20
 )
 

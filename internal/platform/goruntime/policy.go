@@ -24,6 +24,11 @@ const (
 	// minLimitPercent is the least memory limit, relative to the live heap. With less room the collector would run
 	// continuously, and so prolong the backlog of requests that has enlarged the heap.
 	minLimitPercent = 175
+	// maxGoalPercent is the heap at which a collection ends, relative to the memory limit. At the limit itself, each
+	// allocation returns other pages to the kernel, which clears them again at their next use.
+	maxGoalPercent = 85
+	// maxCountedObjectSize keeps a flood of large requests from counting as a high rate of small ones.
+	maxCountedObjectSize = 512
 )
 
 // Policy describes how a process trades memory for fewer collections. The zero value is the runtime's
@@ -38,6 +43,10 @@ type Policy struct {
 	BallastSize int64
 	// MaxHeapSize bounds the growth, unless the live heap needs more. 0 leaves only the bound of the cgroup.
 	MaxHeapSize int64
+	// SpareHeapSize is added to MaxHeapSize as far as collections of small objects would otherwise be less than
+	// MinCollectionInterval apart.
+	SpareHeapSize         int64
+	MinCollectionInterval time.Duration
 	// OffHeapSize is the memory that counts for the cgroup, but is unknown to the runtime.
 	OffHeapSize int64
 }
@@ -64,22 +73,28 @@ func ApplyPolicy(policy Policy) {
 	currentPolicy = policy
 	setGCPercent(max(defaultGCPercent, policy.GCPercent))
 	currentCgroupLimit = GetCgroupLimit()
-	setMemoryLimit(0)
+	setMemoryLimit(policy.GetHeapLimit(currentCgroupLimit) + policy.BallastSize)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, policy.BallastSize)
 	}
 }
 
-func setMemoryLimit(liveSize int64) {
+func setMemoryLimit(limit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		policy := currentPolicy.fitLiveHeap(liveSize)
-		debug.SetMemoryLimit(policy.GetHeapLimit(currentCgroupLimit) + policy.BallastSize)
+		debug.SetMemoryLimit(limit)
 	}
 }
 
-func (p Policy) fitLiveHeap(liveSize int64) Policy {
+// allocationRate is per second.
+type allocationRate struct{ size, objectCount float64 }
+
+// fitLoad raises MaxHeapSize for a live heap of liveSize bytes, and for the garbage of rate.
+func (p Policy) fitLoad(liveSize int64, rate allocationRate) Policy {
 	if p.MaxHeapSize != 0 {
-		p.MaxHeapSize = max(p.MaxHeapSize, (liveSize-p.BallastSize)*minLimitPercent/100)
+		liveSize -= p.BallastSize
+		garbageSize := min(rate.size, rate.objectCount*maxCountedObjectSize) * p.MinCollectionInterval.Seconds()
+		neededSize := min((liveSize+int64(garbageSize))*100/maxGoalPercent, p.MaxHeapSize+p.SpareHeapSize)
+		p.MaxHeapSize = max(p.MaxHeapSize, neededSize, liveSize*minLimitPercent/100)
 	}
 	return p
 }
