@@ -42,7 +42,7 @@ func newIndexedRecord(entryIndex uint64, r *Record) IndexedRecord {
 // Memtable indexes the committed writes of the log entries after StartIndex, up to the next seal.
 //
 // sessionIDs, metadata, extensions and records only grow, and their elements never change, so another task may keep
-// reading a copy of those lists. In a sealed memtable only dedupIndex and dedupFilter change.
+// reading a copy of those lists. In a sealed memtable only dedupIndex changes.
 type Memtable struct {
 	StartIndex uint64
 	// SealIndex is 0 while the memtable is active.
@@ -67,10 +67,7 @@ type Memtable struct {
 	// unchainedDeletes identifies the sessions of the records that no chain has, as far as a run needs them.
 	unchainedDeletes []unchainedDelete
 
-	// dedupIndex covers the first dedupIndexedCount records. It is built only when a lookup needs it.
-	dedupIndex         map[[16]byte]int32
-	dedupIndexedCount  int32
-	dedupFilter        dedupFilter
+	dedupIndex         dedupIndex
 	CommitIDTimes      format.CommitIDTimes
 	OldestCommitTime   int64
 	HasOpaqueCommitIDs bool
@@ -88,7 +85,7 @@ func NewMemtable(startIndex uint64, previous *Memtable) *Memtable {
 		previous = &Memtable{}
 	}
 	sessionCount := previous.sessionIDs.getCount()
-	table := &Memtable{StartIndex: startIndex, dedupIndex: map[[16]byte]int32{}}
+	table := &Memtable{StartIndex: startIndex}
 	table.sessions.initialSlotCount = getInitialSlotCount(sessionCount)
 	table.lastRecords = make([]int32, 0, sessionCount+sessionCount/8)
 	return table
@@ -205,14 +202,11 @@ func (m *Memtable) findDedupRecord(key Key, dedupKey [16]byte, commitIDTime int6
 	if commitIDTime > m.CommitIDTimes.Max || commitIDTime == 0 && !m.HasOpaqueCommitIDs {
 		return format.DedupRecord{}, false
 	}
-	if commitIDTime == 0 && !m.dedupFilter.mayContainKey(&m.records, &dedupKey) {
-		return format.DedupRecord{}, false
-	}
 	slot := m.sessions.find(key)
 	if slot == nil || commitIDTime > slot.maxCommitIDTime {
 		return format.DedupRecord{}, false
 	}
-	if !slot.hasUnchainedRecord() {
+	if commitIDTime != 0 && !slot.hasUnchainedRecord() {
 		index := m.lastRecords[slot.sessionIndex]
 		for range maxWalkLength {
 			if index == noRecord || m.records.getElement(index).maxCommitIDTime < commitIDTime {
@@ -224,11 +218,8 @@ func (m *Memtable) findDedupRecord(key Key, dedupKey [16]byte, commitIDTime int6
 			index = m.records.getElement(index).previous
 		}
 	}
-	for ; m.dedupIndexedCount < m.records.count; m.dedupIndexedCount++ {
-		m.dedupIndex[m.records.getElement(m.dedupIndexedCount).DedupKey] = m.dedupIndexedCount
-	}
-	if index, ok := m.dedupIndex[dedupKey]; ok {
-		return m.records.getElement(index).GetDedupRecord(), true
+	if r := m.dedupIndex.findRecord(&m.records, &dedupKey); r != nil {
+		return r.GetDedupRecord(), true
 	}
 	return format.DedupRecord{}, false
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -57,5 +59,43 @@ func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
 		if actual := HasDominantSession(table, nil); actual != test.expected {
 			t.Errorf("%+v: HasDominantSession = %v", test, actual)
 		}
+	}
+}
+
+// BenchmarkChanges copies the commits of a full memtable in the order of a flush.
+func BenchmarkChanges(b *testing.B) {
+	for _, test := range []struct{ recordCount, sessionCount, payloadSize int }{
+		{140_000, 3500, 43}, {40_000, 15_000, 1200},
+	} {
+		b.Run(fmt.Sprint(test.payloadSize), func(b *testing.B) {
+			const recordsPerEntry, sourceCount = 50, 8 // The memtables of a node exceed the processor's cache.
+			sources := make([]*Source, sourceCount)
+			for sourceIndex := range sources {
+				source := NewSource(session.NewMemtable(0, nil), keyspace.AllHashes, nil)
+				nextIndexes := make([]uint64, test.sessionCount)
+				for index := range test.recordCount {
+					if index%recordsPerEntry == 0 {
+						source.entries = append(source.entries, bytes.Repeat([]byte{1}, recordsPerEntry*test.payloadSize))
+					}
+					number := rand.IntN(test.sessionCount)
+					nextIndexes[number]++
+					r := session.Record{SessionID: fmt.Append(nil, "session-", number)}
+					r.Head, r.MessageCount = session.Head{Version: uint64(index + 1), NextIndex: nextIndexes[number]}, 1
+					r.Payload, r.PayloadOffset = source.entries[0][:test.payloadSize], index%recordsPerEntry*test.payloadSize
+					source.Table.AddRecord(uint64(len(source.entries)), &r, session.NewKey(string(r.SessionID)))
+				}
+				sources[sourceIndex] = source
+			}
+			var extent []byte
+			for index := 0; b.Loop(); index++ {
+				for change := range sources[index%sourceCount].YieldChanges {
+					extent = extent[:0]
+					for _, commit := range change.Commits {
+						extent = format.AppendCommit(extent, commit)
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*test.recordCount), "ns/commit")
+		})
 	}
 }

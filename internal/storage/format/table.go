@@ -149,6 +149,7 @@ func (c *Cursor) Next() bool {
 func (c *Cursor) descend(level int, key []byte) bool {
 	for len(c.levels[level].rest.data) > 0 {
 		rest := &c.levels[level].rest
+		rest.data = skipLowerEntries(rest.data, key)
 		c.Key, c.Value = rest.readBytes(), rest.readBytes()
 		c.Err = rest.err
 		if c.Err != nil {
@@ -173,6 +174,23 @@ func (c *Cursor) descend(level int, key []byte) bool {
 			GetFileID(c.file).GetIndexKey(0))
 	}
 	return false
+}
+
+// skipLowerEntries is the fast path of a search in a block. It stops at the last entry, and at one that is invalid
+// or has a length above 127.
+func skipLowerEntries(block, key []byte) []byte {
+	for len(key) > 0 {
+		keyEnd := 1 + int(block[0])
+		if block[0] >= 0x80 || keyEnd >= len(block) || block[keyEnd] >= 0x80 {
+			break
+		}
+		entryEnd := keyEnd + 1 + int(block[keyEnd])
+		if entryEnd >= len(block) || string(block[1:keyEnd]) >= string(key) {
+			break
+		}
+		block = block[entryEnd:]
+	}
+	return block
 }
 
 func (c *Cursor) loadBlock(level int, offset, length int64) bool {

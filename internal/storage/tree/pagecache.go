@@ -19,9 +19,28 @@ type pageSlot struct {
 	isReferenced bool
 }
 
-// pageCache holds verified index pages. CLOCK replacement keeps the filters, which every lookup reads,
+// pageCache holds verified index pages, in shards that have a lock each. A small cache has one.
+type pageCache []pageShard
+
+const maxPageShardCount, minShardPageCount = 16, 4 * slabPageCount
+
+func newPageCache(size int64) pageCache {
+	pageCount := int(max(1, size/format.PageSize))
+	shards := make(pageCache, min(max(pageCount/minShardPageCount, 1), maxPageShardCount))
+	for index := range shards {
+		shards[index].maxPageCount, shards[index].slotIndexes = pageCount/len(shards), map[pageKey]int32{}
+	}
+	return shards
+}
+
+// getShard spreads the pages of one file, and the roots of all files.
+func (c pageCache) getShard(key pageKey) *pageShard {
+	return &c[uint32(key+key>>pageIndexBits)%uint32(len(c))]
+}
+
+// pageShard is a part of a pageCache. CLOCK replacement keeps the roots, which every lookup reads,
 // ahead of the leaves. Memory is allocated on demand, and only the list of slabs contains pointers.
-type pageCache struct {
+type pageShard struct {
 	maxPageCount int
 
 	mutex       sync.Mutex // guards the fields below
@@ -31,12 +50,8 @@ type pageCache struct {
 	clockIndex  int
 }
 
-func newPageCache(size int64) *pageCache {
-	return &pageCache{maxPageCount: int(max(1, size/format.PageSize)), slotIndexes: map[pageKey]int32{}}
-}
-
 // readPage fills destination from offset in the page, and returns false if the page is absent.
-func (c *pageCache) readPage(key pageKey, offset int64, destination []byte) bool {
+func (c *pageShard) readPage(key pageKey, offset int64, destination []byte) bool {
 	c.mutex.Lock()
 	index, isCached := c.slotIndexes[key]
 	if isCached {
@@ -47,7 +62,7 @@ func (c *pageCache) readPage(key pageKey, offset int64, destination []byte) bool
 	return isCached
 }
 
-func (c *pageCache) insertPage(key pageKey, page []byte) {
+func (c *pageShard) insertPage(key pageKey, page []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, isCached := c.slotIndexes[key]; isCached {
@@ -58,7 +73,7 @@ func (c *pageCache) insertPage(key pageKey, page []byte) {
 	copy(c.slabs[index/slabPageCount][index%slabPageCount][:], page)
 }
 
-func (c *pageCache) allocateSlotLocked() int {
+func (c *pageShard) allocateSlotLocked() int {
 	if index := len(c.slots); index < c.maxPageCount {
 		if index%slabPageCount == 0 {
 			c.slabs = append(c.slabs, new([slabPageCount][format.PageSize]byte))
@@ -104,7 +119,7 @@ func (r cachedReader) getPageKey(pageIndex int64) pageKey {
 
 func (r cachedReader) copyFromPage(destination []byte, pageIndex, pageOffset int64) (int, error) {
 	destination = destination[:min(int64(len(destination)), format.PageContentSize-pageOffset)]
-	if r.file.store.pages.readPage(r.getPageKey(pageIndex), pageOffset, destination) {
+	if key := r.getPageKey(pageIndex); r.file.store.pages.getShard(key).readPage(key, pageOffset, destination) {
 		return len(destination), nil
 	}
 	buffer := pageBufferPool.Get().(*[format.PageSize]byte)
@@ -154,7 +169,8 @@ func (r cachedReader) readPage(pageIndex int64, buffer *[format.PageSize]byte) (
 		return nil, err
 	}
 	r.file.store.pageMisses.Inc()
-	r.file.store.pages.insertPage(r.getPageKey(pageIndex), page)
+	key := r.getPageKey(pageIndex)
+	r.file.store.pages.getShard(key).insertPage(key, page)
 	return page, nil
 }
 

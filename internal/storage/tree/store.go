@@ -76,7 +76,7 @@ type IndexStore struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	repairs       *sched.Group
-	pages         *pageCache
+	pages         pageCache
 	filters       filterCache
 	handles       *disk.HandleCache
 	unusable      unusableFiles

@@ -11,15 +11,12 @@ func TestCallersOwnCommitIDsAreFoundWhileTheMemtableGrows(t *testing.T) {
 	table, random := NewMemtable(0, nil), rand.NewChaCha8([32]byte{})
 	getSessionID := func(index int) string { return fmt.Sprint("session-", index%300) }
 	keys := make([][16]byte, recordCount)
-	passedCount := 0
 	for index := range keys {
 		_, _ = random.Read(keys[index][:])
+		clear(keys[index][:3]) // Many keys then share their tag.
 		sessionKey := NewKey(getSessionID(index))
 		if _, isFound := table.findDedupRecord(sessionKey, keys[index], 0); isFound {
 			t.Fatalf("commit ID %d is found before its commit", index)
-		}
-		if table.dedupFilter.mayContainKey(&table.records, &keys[index]) {
-			passedCount++
 		}
 		r := Record{SessionID: []byte(getSessionID(index))}
 		r.Head.Version, r.Flags, r.DedupKey = uint64(index+1), HasCommitID, keys[index]
@@ -30,8 +27,5 @@ func TestCallersOwnCommitIDsAreFoundWhileTheMemtableGrows(t *testing.T) {
 				t.Fatalf("after %d commits, commit ID %d gives %+v", index+1, earlier, record)
 			}
 		}
-	}
-	if passedCount > recordCount/50 {
-		t.Errorf("%d of %d new commit IDs pass the filter, expected at most 2%%", passedCount, recordCount)
 	}
 }
