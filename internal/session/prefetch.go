@@ -34,6 +34,30 @@ func (m *Memtable) PrefetchSessions(keys []Key, includesHeads bool) (sum uint64)
 	return sum
 }
 
+// maxPrefetchedChainLength keeps the records of PrefetchCount sessions within the processor's cache.
+const maxPrefetchedChainLength = 64
+
+// PrefetchChains loads the newest records of up to PrefetchCount sessions, one of each at a time.
+//
+//go:noinline
+func (m *Memtable) PrefetchChains(sessions []int) (sum uint64) {
+	indexes := make([]int32, 0, PrefetchCount)
+	for _, sessionIndex := range sessions {
+		indexes = append(indexes, m.lastRecords[sessionIndex])
+	}
+	for range maxPrefetchedChainLength {
+		remaining := indexes[:0]
+		for _, index := range indexes {
+			if index != noRecord {
+				r := m.records.getElement(index)
+				sum, remaining = sum+r.Head.Version+uint64(r.MessageCount), append(remaining, r.previous)
+			}
+		}
+		indexes = remaining
+	}
+	return sum
+}
+
 // RecordBatch holds consecutive records of one entry, and the keys of their sessions.
 type RecordBatch struct {
 	records [PrefetchCount]Record

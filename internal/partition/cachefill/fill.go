@@ -179,24 +179,20 @@ func (f *cacheFill) copyMemtable(ctx context.Context, index int) error {
 		return err
 	}
 	pacer := f.scheduler.node.Scheduler.NewPacer(ctx, pacing.CacheFill)
-	source := replica.NewSource(f.memtables[index], keyspace.AllHashes, pacer)
+	source := replica.NewSource(f.memtables[index], keyspace.GetRange(f.manifest), pacer)
 	defer source.Close()
 	defer source.ReleaseEntries()
 	if err := source.ReadEntries(f.log); err != nil {
 		return err
 	}
-	hashRange, writer := keyspace.GetRange(f.manifest), f.scheduler.node.DiskCache.NewWriter(ctx)
-	for sessionIndex, sessionID := range source.Table.IterateSessions() {
-		if !hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
-			continue
-		}
-		change := source.GetChange(sessionIndex)
-		if source.Err != nil || writer.Err() != nil {
+	writer := f.scheduler.node.DiskCache.NewWriter(ctx)
+	for change := range source.YieldUnsortedChanges {
+		if writer.Err() != nil {
 			break
 		}
 		rewrite := f.describeRewrite(index, change)
 		if rewrite.Version != 0 {
-			writer.AddCommits(sessionID, rewrite, change.Commits)
+			writer.AddCommits(change.ID, rewrite, change.Commits)
 		}
 	}
 	return errors.Join(writer.Close(), source.Err)

@@ -51,9 +51,9 @@ type Source struct {
 	hashRange keyspace.Range
 	scratch   *flushScratch
 	pacer     *pacing.Pacer
-	// Err is the first error of GetChange.
+	// Err is the error that has ended the changes.
 	Err error
-	// live and commits are reused by GetChange.
+	// live and commits are reused by getChange.
 	live    []session.LiveCommit
 	commits []format.Commit
 }
@@ -114,8 +114,8 @@ func (s *Source) CollectDedupRecords() []format.DedupRecord {
 	return records
 }
 
-// SortSessions returns the sessions in the hash range, sorted by ID.
-func (s *Source) SortSessions() []SortedSession {
+// listSessions returns the sessions in the hash range.
+func (s *Source) listSessions() []SortedSession {
 	prefixLength := s.Table.GetCommonPrefixLength()
 	sessions := slices.Grow(s.scratch.sessions[:0], s.Table.GetSessionCount())
 	for index, sessionID := range s.Table.IterateSessions() {
@@ -126,6 +126,13 @@ func (s *Source) SortSessions() []SortedSession {
 		}
 		s.pacer.CountBytes(recordCost)
 	}
+	s.scratch.sessions = sessions
+	return sessions
+}
+
+// SortSessions returns the sessions in the hash range, sorted by ID.
+func (s *Source) SortSessions() []SortedSession {
+	sessions := s.listSessions()
 	slices.SortFunc(sessions, func(a, b SortedSession) int {
 		s.pacer.CountBytes(recordCost / 4)
 		if a.sortKey != b.sortKey {
@@ -133,22 +140,52 @@ func (s *Source) SortSessions() []SortedSession {
 		}
 		return strings.Compare(s.Table.GetSessionID(a.Index), s.Table.GetSessionID(b.Index))
 	})
-	s.scratch.sessions = sessions
 	return sessions
 }
 
 // YieldChanges yields the sessions in the hash range, sorted by ID.
 func (s *Source) YieldChanges(yield func(tree.SessionChange) bool) {
-	for _, session := range s.SortSessions() {
-		change := s.GetChange(session.Index)
-		if s.Err != nil || !yield(change) {
-			return
+	s.yieldChanges(s.SortSessions(), yield)
+}
+
+// YieldUnsortedChanges is YieldChanges in any order.
+func (s *Source) YieldUnsortedChanges(yield func(tree.SessionChange) bool) {
+	s.yieldChanges(s.listSessions(), yield)
+}
+
+func (s *Source) yieldChanges(sessions []SortedSession, yield func(tree.SessionChange) bool) {
+	indexes := make([]int, 0, session.PrefetchCount)
+	for batch := range slices.Chunk(sessions, session.PrefetchCount) {
+		indexes = indexes[:0]
+		for _, listed := range batch {
+			indexes = append(indexes, listed.Index)
+		}
+		s.Table.PrefetchChains(indexes)
+		for _, index := range indexes {
+			change := s.getChange(index)
+			prefetchPayloads(change.Commits)
+			if s.Err != nil || !yield(change) {
+				return
+			}
 		}
 	}
 }
 
-// GetChange returns the change of one session of the memtable. Its commits are valid until the next call.
-func (s *Source) GetChange(sessionIndex int) tree.SessionChange {
+// prefetchPayloads overlaps the cache misses of payloads that are in different log entries. Its result only keeps the
+// compiler from removing the loads.
+//
+//go:noinline
+func prefetchPayloads(commits []format.Commit) (sum byte) {
+	for index := range commits {
+		if payload := commits[index].Payload; len(payload) > 0 {
+			sum += payload[0] + payload[len(payload)-1]
+		}
+	}
+	return sum
+}
+
+// getChange returns the change of one session of the memtable. Its commits are valid until the next call.
+func (s *Source) getChange(sessionIndex int) tree.SessionChange {
 	records := s.Table.GetSessionChain(sessionIndex)
 	head := s.Table.GetSessionHead(sessionIndex)
 	s.live, _ = records.AppendLiveCommits(s.live[:0], head.FirstIndex, head.NextIndex)
