@@ -196,3 +196,35 @@ func TestResumedSessionsStayReadableAfterTheyLeaveMemory(t *testing.T) {
 		s.store.intercept = nil
 	})
 }
+
+func TestLeaderOfCongestedNodeFillsItsCache(t *testing.T) {
+	configure := func(s *settings) {
+		useDiskCache(s)
+		s.largeMessageProbability, s.MemoryCacheSize = 0, 16<<10
+	}
+	runScenario(t, configure, func(s *scenario) {
+		s.useEqualMachines()
+		for range 5 { // A node is congested only while it has commits in every 50 ms.
+			s.startSteadyLoad()
+			s.sleep(20 * time.Millisecond)
+		}
+		s.sleep(10 * time.Second)
+		s.network.latency *= 20
+		s.sleep(2 * time.Second)
+		id := s.sessions[0].id
+		written := s.requireWrite(s.newAppend(id))
+		for range 3 { // The later flushes displace the first from the memory cache.
+			s.flushToAllReplicas()
+		}
+		s.isWorkloadRunning = false
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if failDataReads(call).isFailure {
+				s.fail("the leader has fetched %s", call.key)
+			}
+			return storeOutcome{}
+		}
+		_, err := s.readSession(&pb.ReadRequest{SessionId: id, FromIndex: &written.Commit.FirstIndex}, 1)
+		s.requireSuccess(err)
+		s.store.intercept = nil
+	})
+}
