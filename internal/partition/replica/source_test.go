@@ -75,13 +75,15 @@ func BenchmarkChanges(b *testing.B) {
 				nextIndexes := make([]uint64, test.sessionCount)
 				for index := range test.recordCount {
 					if index%recordsPerEntry == 0 {
-						source.entries = append(source.entries, bytes.Repeat([]byte{1}, recordsPerEntry*test.payloadSize))
+						entry := bytes.Repeat([]byte{1}, recordsPerEntry*test.payloadSize)
+						source.entries = append(source.entries, entry)
 					}
 					number := rand.IntN(test.sessionCount)
 					nextIndexes[number]++
 					r := session.Record{SessionID: fmt.Append(nil, "session-", number)}
 					r.Head, r.MessageCount = session.Head{Version: uint64(index + 1), NextIndex: nextIndexes[number]}, 1
-					r.Payload, r.PayloadOffset = source.entries[0][:test.payloadSize], index%recordsPerEntry*test.payloadSize
+					r.Payload = source.entries[0][:test.payloadSize]
+					r.PayloadOffset = index % recordsPerEntry * test.payloadSize
 					source.Table.AddRecord(uint64(len(source.entries)), &r, session.NewKey(string(r.SessionID)))
 				}
 				sources[sourceIndex] = source
