@@ -30,8 +30,9 @@ const (
 	// SpoolCapacity bounds the declared sizes of all bodies in spool files, in bytes.
 	SpoolCapacity = 2 << 30
 
-	// Subscriptions get up to maxSubscriptionMemory bytes, and at most a third of Options.MemoryLimit.
-	maxSubscriptionMemory = 1 << 30
+	// Subscriptions get Options.MemoryLimit divided by subscriptionMemoryDivisor.
+	subscriptionMemoryDivisor = 4
+	defaultMemoryLimit        = 4 << 30
 
 	// A token's lists scan one partition at a time on each coresPerList cores.
 	coresPerList = 4
@@ -82,7 +83,7 @@ func NewLimiter(options Options) *Limiter {
 	l.PrefixDeletes = l.addPool("prefix deletes", 8, MaxQueueSize)
 	l.EventStreams = l.addPool("event streams", options.MaxEventStreamCount, 0)
 	l.Subscriptions = l.addPool("subscriptions",
-		min(maxSubscriptionMemory, cmp.Or(options.MemoryLimit/3, maxSubscriptionMemory)), 0)
+		cmp.Or(options.MemoryLimit, defaultMemoryLimit)/subscriptionMemoryDivisor, 0)
 	l.ControlCalls = l.addPool("admin, health and reflection calls", 128<<20, 0)
 	l.SessionCalls = l.addPool("gRPC calls", CallCapacity, 0)
 	l.UnreadInput = l.addPool("unread input of gRPC streams", UnreadInputCapacity, 0)

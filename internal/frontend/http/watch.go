@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
 	"github.com/qcommit/qcommit/internal/frontend"
+	"github.com/qcommit/qcommit/internal/frontend/sockets"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -20,6 +21,9 @@ import (
 // heartbeatComment is ignored by clients. It keeps proxies from closing an idle stream, and reveals a dead connection.
 // It has no blank line, at which some libraries would deliver an event without data.
 const heartbeatComment = ":\n"
+
+// eventStreamSize is the memory of an idle stream: the goroutines and buffers of package http, and its subscription.
+const eventStreamSize = 40 << 10
 
 var (
 	errClientDisconnected = errors.New("the client has disconnected or stalled")
@@ -29,13 +33,15 @@ var (
 // eventStream is one GET /v1/watch, whose pages are sent as server-sent events.
 type eventStream struct {
 	watchQuery
-	server  *Server
-	writer  http.ResponseWriter
-	request *http.Request
+	server     *Server
+	writer     http.ResponseWriter
+	request    *http.Request
+	connection *sockets.Connection
 	// principal is nil until the first successful authentication, which holds until authenticationEnd.
 	principal         *security.Principal
 	authenticationEnd time.Time
-	lastSendTime      time.Time
+	// The write deadline was last extended at deadlineTime.
+	lastSendTime, deadlineTime time.Time
 }
 
 // serveWatch answers only an invalid or denied request with an HTTP error. Every other failure is an event, because
@@ -46,6 +52,7 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request, _
 		return err
 	}
 	stream := &eventStream{watchQuery: query, server: s, writer: writer, request: request}
+	stream.connection = getConnection(request.Context())
 	if denial := stream.authorizeCaller(); denial != nil {
 		s.recordFailure(stream.principal, request, request.URL.Path, denial)
 		s.writeError(writer, request, denial, 0)
@@ -94,15 +101,21 @@ func (e *eventStream) getHeartbeatDelay() time.Duration {
 
 // sendPages returns the reason why the stream ends.
 func (e *eventStream) sendPages() error {
-	// The connection of a stream is never idle and so never replaced. Without this bound, the holder of one ticket
-	// could occupy every HTTP connection of the node.
+	// The connection of a stream is never idle and so never replaced. Without these bounds, the holder of one ticket
+	// could occupy every connection of the node, or its memory.
 	_, target := e.getTarget()
-	streams := e.server.pipeline.Limiter.EventStreams
-	stream, isAdmitted := streams.TryAcquire(admission.Key{Token: e.principal.Name, Group: target}, 1)
-	if !isAdmitted {
-		return streams.Refusal
-	}
+	limiter, key := e.server.pipeline.Limiter, admission.Key{Token: e.principal.Name, Group: target}
+	stream, isAdmitted := limiter.EventStreams.TryAcquire(key, 1)
 	defer stream.Release()
+	if !isAdmitted || !e.connection.TryStartEventStream() {
+		return limiter.EventStreams.Refusal
+	}
+	defer e.connection.EndEventStream()
+	memory, isAdmitted := limiter.Subscriptions.TryAcquire(key, eventStreamSize)
+	if !isAdmitted {
+		return limiter.Subscriptions.Refusal
+	}
+	defer memory.Release()
 	if err := e.sendText([]byte(heartbeatComment)); err != nil {
 		return err
 	}
@@ -136,9 +149,8 @@ func (e *eventStream) sendEvents(events []byte) error {
 	if denial := e.authorizeCaller(); denial != nil {
 		return denial
 	}
-	output := &getConnection(e.request.Context()).Output
-	output.StartTransfer()
-	defer output.EndTransfer()
+	e.connection.Output.StartTransfer()
+	defer e.connection.Output.EndTransfer()
 	return e.sendText(events)
 }
 
@@ -167,12 +179,15 @@ func (e *eventStream) sendFinalEvent(cause error) {
 	_ = e.sendText(event) // The stream ends in either case.
 }
 
-func (e *eventStream) sendText(text []byte) error {
+// sendText extends the write deadline only now and then, because that changes a timer.
+func (e *eventStream) sendText(text []byte) (err error) {
 	e.lastSendTime = time.Now()
-	if err := e.server.writeChunks(e.writer, text); err != nil {
-		return errClientDisconnected
+	if len(text) > frontend.TransferChunkSize || e.lastSendTime.Sub(e.deadlineTime) > e.getHeartbeatInterval()/4 {
+		e.deadlineTime, err = e.lastSendTime, e.server.writeChunks(e.writer, text)
+	} else {
+		_, err = e.writer.Write(text)
 	}
-	if err := http.NewResponseController(e.writer).Flush(); err != nil {
+	if err != nil || http.NewResponseController(e.writer).Flush() != nil {
 		return errClientDisconnected
 	}
 	return nil

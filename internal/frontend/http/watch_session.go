@@ -58,7 +58,7 @@ func (r *sessionReader) readPage(
 	r.releasePage()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r.call = e.server.pipeline.StartCall(report.ProtocolHTTP, getConnection(ctx), e.principal)
+	r.call = e.server.pipeline.StartCall(report.ProtocolHTTP, e.connection, e.principal)
 	stopHeartbeats := e.startHeartbeats(cancel)
 	page, subscription, err := r.call.Subscribe(ctx, request)
 	if heartbeatError := stopHeartbeats(); heartbeatError != nil {
@@ -103,21 +103,32 @@ func (e *eventStream) startHeartbeats(cancelRead func()) (stop func() error) {
 	}
 }
 
-func (e *eventStream) sendPage(page *pb.ReadResponse) (err error) {
+func (e *eventStream) sendPage(page *pb.ReadResponse) error {
 	buffer := grpcwire.BufferPool.Get(estimateJSONSize(page))
 	defer grpcwire.BufferPool.Put(buffer)
-	events := (*buffer)[:0]
-	bulk.RunIfLarge(len(*buffer), func() {
-		for rest := page; rest != nil && err == nil; {
-			var part *pb.ReadResponse
-			part, rest = cutPage(rest, e.encoding)
-			events, err = appendPageEvent(events, e.position.Request.SessionId, part, e.encoding)
-		}
-	})
+	appendEvents := e.appendEvents
+	if len(*buffer) > maxEventMessagesSize {
+		appendEvents = e.appendLargeEvents
+	}
+	events, err := appendEvents((*buffer)[:0], page)
 	if err != nil {
 		return err
 	}
 	return e.sendEvents(events)
+}
+
+// appendLargeEvents is separate because its closure allocates.
+func (e *eventStream) appendLargeEvents(events []byte, page *pb.ReadResponse) (_ []byte, err error) {
+	bulk.RunIfLarge(cap(events), func() { events, err = e.appendEvents(events, page) })
+	return events, err
+}
+
+func (e *eventStream) appendEvents(events []byte, page *pb.ReadResponse) (_ []byte, err error) {
+	for rest := page; rest != nil && err == nil; {
+		page, rest = cutPage(rest, e.encoding)
+		events, err = appendPageEvent(events, e.position.Request.SessionId, page, e.encoding)
+	}
+	return events, err
 }
 
 // cutPage returns the part of page that fits into one event, and the remainder or nil.

@@ -36,7 +36,7 @@ type Options struct {
 	Pipeline frontend.Options
 	HTTP     http.Options
 	Admin    pb.AdminServer
-	// MaxConnections bounds the client connections of each listener.
+	// MaxConnections bounds the client connections of each listener, without the event streams.
 	MaxConnections int
 	// CreateSpoolFile is passed to sockets.NewPool.
 	CreateSpoolFile func() (*os.File, error)
@@ -56,7 +56,8 @@ type Server struct {
 // New returns a Server that is not yet serving. The caller must call Shutdown.
 func New(options Options) (_ *Server, err error) {
 	limit, totalLimit := cmp.Or(options.MaxConnections, DefaultMaxConnections), portshare.GetClientConnectionLimit()
-	options.Pipeline.MaxEventStreamCount = min(limit, totalLimit)
+	// A token gets half of a pool, and so three quarters of the connections.
+	options.Pipeline.MaxEventStreamCount = cmp.Or(options.MaxConnections, totalLimit+totalLimit/2)
 	options.Pipeline.Transport = tcp.NewTransport(options.Pipeline.Security.NewPeerClientTLS())
 	pipeline := frontend.New(options.Pipeline)
 	pool := sockets.NewPool(pipeline, totalLimit, options.CreateSpoolFile)

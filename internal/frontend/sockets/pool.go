@@ -45,6 +45,8 @@ type Set struct {
 
 	hasRemoved  sync.Cond
 	connections map[*Connection]struct{}
+	// streamCount of the connections carry an event stream, and do not count toward limit.
+	streamCount int
 }
 
 // NewPool returns a Pool of at most limit connections. createSpoolFile returns an empty, unlinked file for the body of
@@ -79,7 +81,7 @@ func (s *Set) add(connection *Connection) (dropped *Connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var fullSet *Set
-	if len(s.connections) >= s.limit {
+	if len(s.connections)-s.streamCount >= s.limit {
 		fullSet = s
 	} else if p.count >= p.limit {
 		fullSet = slices.MaxFunc(p.sets, func(a, b *Set) int {
@@ -97,6 +99,26 @@ func (s *Set) add(connection *Connection) (dropped *Connection) {
 	s.connections[connection] = struct{}{}
 	s.metrics.OpenCount.Set(float64(len(s.connections)))
 	return dropped
+}
+
+// TryStartEventStream exempts c from the limit of its set until EndEventStream, so that watchers leave that to
+// requests. It returns false if event streams have 7/8 of the pool's connections.
+func (c *Connection) TryStartEventStream() bool {
+	s := c.set
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	if s.streamCount >= s.pool.limit-s.pool.limit/8 {
+		return false
+	}
+	s.streamCount++
+	return true
+}
+
+// EndEventStream follows a successful TryStartEventStream.
+func (c *Connection) EndEventStream() {
+	c.set.pool.mutex.Lock()
+	defer c.set.pool.mutex.Unlock()
+	c.set.streamCount--
 }
 
 // findIdleLocked relies on the random order of a map for its sample.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"os"
 	"runtime"
@@ -187,7 +186,7 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	serverOptions := server.Options{
 		Pipeline: frontend.Options{
 			CoreCount: coreCount, Security: options.Security, ClientRouting: options.ClientRouting,
-			MemoryLimit: int(min(goruntime.GetCgroupLimit(), math.MaxInt)),
+			MemoryLimit: int(min(goruntime.GetCgroupLimit(), goruntime.GetSystemMemorySize())),
 		},
 		CreateSpoolFile: func() (*os.File, error) { return createSpoolFile(directory, options.DataDirectory) },
 	}
