@@ -123,7 +123,10 @@ func New(options Options) *Pipeline {
 		MaxEventStreamCount: options.MaxEventStreamCount, Divisor: options.CapacityDivisor,
 		MemoryLimit: options.MemoryLimit,
 	})
-	p.subscriptions = subscription.NewHub(runtime, func() uint64 { return options.GetRoutes().GetClusterId() })
+	p.subscriptions = subscription.NewHub(subscription.Options{
+		Runtime: runtime, StartSenders: p.senders.startSenders,
+		GetClusterID: func() uint64 { return options.GetRoutes().GetClusterId() },
+	})
 	report.RegisterSubscriptionMetrics(options.Registerer, p.subscriptions.GetCount, p.subscriptions.GetPushCount)
 	options.Leaderships.SetChangeQueue(p.results)
 	p.routers = newRouterSet(options, p.Directory)

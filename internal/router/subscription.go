@@ -3,10 +3,13 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -325,5 +328,10 @@ func (d *dispatcher) getSubscribingWindow(hash uint64) *sched.Semaphore {
 // Subscribe sends a validated read, ListChangesRequest or WatchPrefixRequest that has push_credit. The caller must
 // cancel the Subscription, whose queue holds queueSize bytes.
 func (r *Router) Subscribe(ctx context.Context, query any, queueSize int) (*pb.Response, *Subscription, error) {
-	return r.dispatcher.subscribe(ctx, newQueryCall(query), queueSize)
+	response, subscription, err := r.dispatcher.subscribe(ctx, newQueryCall(query), queueSize)
+	if details, _ := errors.AsType[*pb.Error](err); strings.Contains(details.GetMessage(), "Request has 0 operations") {
+		err = NewRequestError(backend.NewInvalidArgumentError(
+			"a node of release 0.4 cannot watch a prefix; upgrade every node"))
+	}
+	return response, subscription, err
 }

@@ -11,6 +11,7 @@
 package subscription
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,10 +22,20 @@ import (
 	"github.com/qcommit/qcommit/internal/session"
 )
 
+// stepLength is the number of topics or subscriptions that a long operation visits while it holds the mutex.
+const stepLength = 256
+
+// Options configure a Hub. Every field is required.
+type Options struct {
+	Runtime      sched.Runtime
+	GetClusterID func() uint64
+	// StartSenders follows the calls of Connection.ScheduleSend on the Hub's own tasks.
+	StartSenders func()
+}
+
 // Hub has all subscriptions of a node. It is safe for concurrent use, and none of its methods blocks.
 type Hub struct {
-	runtime      sched.Runtime
-	getClusterID func() uint64
+	options Options
 	// unsentSize is the size of the pushes in all outlets.
 	unsentSize atomic.Int64
 	// count and pushCount are for the metrics.
@@ -36,7 +47,9 @@ type Hub struct {
 	// prefixCounts has the number of topics in prefixes by the length of their key, and prefixLengths its keys.
 	prefixCounts  map[int]int
 	prefixLengths []int
-	pages         pageEncoder
+	// lostRanges has those whose subscriptions are still being ended.
+	lostRanges []keyspace.Range
+	pages      pageEncoder
 	// lastSerial numbers the encoded pushes.
 	lastSerial uint64
 }
@@ -59,8 +72,8 @@ type topicTable struct {
 }
 
 // NewHub returns an empty Hub.
-func NewHub(runtime sched.Runtime, getClusterID func() uint64) *Hub {
-	h := &Hub{runtime: runtime, getClusterID: getClusterID, prefixCounts: map[int]int{}}
+func NewHub(options Options) *Hub {
+	h := &Hub{options: options, prefixCounts: map[int]int{}}
 	h.sessions.byKey, h.prefixes.byKey = map[string]*topic{}, map[string]*topic{}
 	return h
 }
@@ -73,7 +86,7 @@ func (h *Hub) GetPushCount() int64 { return h.pushCount.Load() }
 
 // HandleWrites pushes the records of one entry.
 func (h *Hub) HandleWrites(writes *session.AppliedWrites) {
-	clusterID := h.getClusterID()
+	clusterID := h.options.GetClusterID()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.sessions.ordered)+len(h.prefixes.ordered) == 0 {
@@ -84,7 +97,9 @@ func (h *Hub) HandleWrites(writes *session.AppliedWrites) {
 		if record.Head.Version == 0 {
 			continue // The delete of a missing session changes nothing.
 		}
-		if found := h.sessions.byKey[string(record.SessionID)]; found != nil {
+		if found := h.sessions.byKey[string(record.SessionID)]; found != nil && h.isLostLocked(found) {
+			found.endSubscriptionsLocked()
+		} else if found != nil {
 			h.pushToSessionLocked(found, &record, writes.HistoryVersion, clusterID)
 		}
 		// A push can end a subscription, which removes its length from the list.
@@ -99,19 +114,50 @@ func (h *Hub) HandleWrites(writes *session.AppliedWrites) {
 	h.pages.releaseRecord()
 }
 
-// HandleLoss ends the subscriptions to the sessions in hashes.
+// HandleLoss stops the pushes for the sessions in hashes. A new task ends their subscriptions, because that takes long
+// for very many, and the caller also completes the commits of other partitions.
 func (h *Hub) HandleLoss(hashes keyspace.Range) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	// An ended subscription and its topic are replaced by the last ones, which a backward iteration has passed.
-	for _, t := range slices.Backward(h.sessions.ordered) {
-		if hashes.ContainsSession(keyspace.HashSessionID(t.key)) {
-			for _, s := range slices.Backward(t.subscriptions) {
-				s.endLocked(true)
-			}
+	h.visitPrefixSubscriptionsLocked(hashes, func(s *Subscription) { s.endLocked(true) })
+	h.lostRanges = append(h.lostRanges, hashes)
+	h.options.Runtime.Go(func() { h.endLostSessions(hashes) })
+}
+
+func (h *Hub) endLostSessions(hashes keyspace.Range) {
+	h.mutex.Lock()
+	defer h.options.StartSenders()
+	defer h.mutex.Unlock()
+	// A removed topic is replaced by the last one, so a backward iteration misses none.
+	for index := len(h.sessions.ordered) - 1; index >= 0; index = min(index, len(h.sessions.ordered)) - 1 {
+		if t := h.sessions.ordered[index]; hashes.ContainsSession(keyspace.HashSessionID(t.key)) {
+			t.endSubscriptionsLocked()
+		}
+		if index%stepLength == stepLength-1 {
+			h.yieldLocked()
 		}
 	}
-	h.visitPrefixSubscriptionsLocked(hashes, func(s *Subscription) { s.endLocked(true) })
+	h.lostRanges = removeUnordered(h.lostRanges, slices.Index(h.lostRanges, hashes))
+}
+
+// yieldLocked lets the waiting pushes pass. This has no effect on a simulation.
+func (h *Hub) yieldLocked() {
+	h.mutex.Unlock()
+	h.options.StartSenders()
+	runtime.Gosched()
+	h.mutex.Lock()
+}
+
+func (h *Hub) isLostLocked(t *topic) bool {
+	return slices.ContainsFunc(h.lostRanges, func(hashes keyspace.Range) bool {
+		return hashes.ContainsSession(keyspace.HashSessionID(t.key))
+	})
+}
+
+func (t *topic) endSubscriptionsLocked() {
+	for _, s := range slices.Backward(t.subscriptions) {
+		s.endLocked(true)
+	}
 }
 
 func (h *Hub) joinTopicLocked(s *Subscription, table *topicTable, key string) {
@@ -197,7 +243,7 @@ func (s *Subscription) endLocked(isAnnounced bool) {
 		o.addEndedID(s.id)
 	}
 	if s.onEnd != nil {
-		h.runtime.Go(s.onEnd)
+		h.options.Runtime.Go(s.onEnd)
 	}
 	if s.topic != nil {
 		h.leaveTopicLocked(s)

@@ -17,16 +17,29 @@ import (
 // fixture is one connection to a hub.
 type fixture struct {
 	testing.TB
+	sched.Runtime
+	tasks             []func()
 	hub               *Hub
 	outlet            *Outlet
 	subscriptionCount int32
+}
+
+// Go delays task until runTasks.
+func (f *fixture) Go(task func()) { f.tasks = append(f.tasks, task) }
+
+func (f *fixture) runTasks() {
+	for _, task := range f.tasks {
+		task()
+	}
+	f.tasks = nil
 }
 
 func (*fixture) ScheduleSend()                     {}
 func (f *fixture) CountSubscriptions(change int32) { f.subscriptionCount += change }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{TB: t, hub: NewHub(sched.NewSystemRuntime(), func() uint64 { return 1 })}
+	f := &fixture{TB: t, Runtime: sched.NewSystemRuntime()}
+	f.hub = NewHub(Options{Runtime: f, GetClusterID: func() uint64 { return 1 }, StartSenders: func() {}})
 	f.outlet = f.hub.NewOutlet(f)
 	t.Cleanup(func() {
 		f.outlet.Close()
@@ -106,10 +119,30 @@ func TestSubscriptionNeedsCurrentResponse(t *testing.T) {
 	}
 	deposed := f.addSession(3, 1000)
 	f.hub.HandleLoss(keyspace.AllHashes)
+	f.runTasks()
 	if activateAt(deposed, 2) {
 		t.Error("a subscription has started after the loss of its partition")
 	}
 	f.expectBatch("ended [2]")
+}
+
+func TestLossStopsPushesAtOnceAndEndsItsRange(t *testing.T) {
+	const sessionCount = 3 * stepLength
+	f, lost, keptCount := newFixture(t), keyspace.Range{First: 1 << 63, Last: math.MaxUint64}, int32(0)
+	activateAt(f.addSession(sessionCount, 1000), 1)
+	for id := range uint64(sessionCount) {
+		activateAt(f.outlet.AddSession(Request{ID: id}, &pb.ReadRequest{SessionId: fmt.Sprint(id)}), 1)
+		if !lost.ContainsSession(keyspace.HashSessionID(fmt.Sprint(id))) {
+			keptCount++
+		}
+	}
+	f.hub.HandleLoss(lost)
+	f.applyAppend("a", 2, nil)
+	f.expectBatch(fmt.Sprintf("ended [%d]", sessionCount))
+	if f.runTasks(); f.subscriptionCount != keptCount || len(f.hub.lostRanges) > 0 {
+		t.Errorf("%d subscriptions and the ranges %v remain; expected %d",
+			f.subscriptionCount, f.hub.lostRanges, keptCount)
+	}
 }
 
 func TestWritesInResponseAreNotPushed(t *testing.T) {

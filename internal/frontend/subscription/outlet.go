@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -126,10 +127,15 @@ func (o *Outlet) endAll(closes bool) {
 	o.hub.mutex.Lock()
 	defer o.hub.mutex.Unlock()
 	o.isClosed = o.isClosed || closes
-	for _, id := range slices.Sorted(maps.Keys(o.subscriptions)) {
-		o.subscriptions[id].endLocked(!closes)
+	subscriptions := slices.Collect(maps.Values(o.subscriptions))
+	o.hub.mutex.Unlock()
+	slices.SortFunc(subscriptions, func(a, b *Subscription) int { return cmp.Compare(a.id, b.id) })
+	o.hub.mutex.Lock()
+	for index, s := range subscriptions {
+		if s.endLocked(!closes); index%stepLength == stepLength-1 {
+			o.hub.yieldLocked()
+		}
 	}
-	o.subscriptions = nil
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.unsent != nil {

@@ -14,7 +14,7 @@ func (s *Subscription) ActivateRelay(onEnd func(), queueResponse func(isSubscrib
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if s.state == ended {
-		h.runtime.Go(onEnd)
+		h.options.Runtime.Go(onEnd)
 	}
 	s.onEnd = onEnd
 	s.activateLocked(true, queueResponse)
