@@ -3,6 +3,7 @@
 # Runs a workload of the Go SDK for 3 minutes, beside Python and TypeScript clients:
 #   benchmarks/zones.sh fleet
 #   benchmarks/zones.sh turns --healthy 30s
+#   benchmarks/zones.sh fleet --secure
 # Further flags go to faults/run.sh. BUILD=DIRECTORY uses the output of faults/build.sh instead of building again.
 set -euo pipefail
 workload=${1:?usage: zones.sh WORKLOAD [FLAG...]}
@@ -11,6 +12,6 @@ if [[ -z ${BUILD:-} ]]; then
   export BUILD=$directory/../bin/faults
   "$directory/faults/build.sh" "$BUILD" >&2
 fi
-exec "$BUILD/networkdelay" --round-trip "${ROUND_TRIP:-1ms}" --cpus "${RELAY_CPUS:-28-31}" -- \
-  "$directory/faults/run.sh" --cpus 0-27 --nodes 3 --cores 4 --faults= --healthy 3m \
-  --node-flags "--test-sync-delay ${SYNC_DELAY:-2ms}" --bench-flags "--workload=$workload" "${@:2}"
+exec "$BUILD/networkdelay" --round-trip "${ROUND_TRIP:-1ms}" --cpus "${RELAY_CPUS:-26-31}" -- \
+  "$directory/faults/run.sh" --cpus 0-25 --nodes 3 --cores 4 --faults= --healthy 3m \
+  --node-flags "--allow-tmpfs --test-sync-delay ${SYNC_DELAY:-2ms}" --bench-flags "--workload=$workload" "${@:2}"

@@ -29,8 +29,12 @@ type generator struct {
 func (b *benchmark) listGenerators() []generator {
 	o := b.options
 	var metricsURLs []string
+	scheme := "http://"
+	if o.isSecure {
+		scheme = "https://"
+	}
 	for _, node := range b.cluster.Nodes {
-		metricsURLs = append(metricsURLs, "http://"+node.HTTPAddress+"/metrics")
+		metricsURLs = append(metricsURLs, scheme+node.HTTPAddress+"/metrics")
 	}
 	commitCount := o.rate * (o.warmup + o.getDuration()).Seconds()
 	arguments := []string{
@@ -62,7 +66,7 @@ func (b *benchmark) runGenerator(ctx context.Context, g generator, reportPath st
 	}
 	arguments := slices.Concat([]string{o.binary}, g.subcommand, commonFlags, g.arguments)
 	command := newPinnedCommand(ctx, g.cpus, arguments...)
-	command.Stderr = os.Stderr
+	command.Env, command.Stderr = append(os.Environ(), b.cluster.GetCredentialVariables()...), os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	report, err := command.Output()
 	if err != nil {

@@ -19,6 +19,7 @@ type options struct {
 	nodeArguments, initArguments, benchArguments []string
 	pythonWorkerCommand, typescriptWorkerCommand []string
 	cpus                                         cpuAssignment
+	isSecure                                     bool
 }
 
 func addFieldsFlag(fields *[]string, name, usage string) {
@@ -41,6 +42,7 @@ func parseOptions() (*options, error) {
 	pflag.DurationVar(&o.healthyTime, "healthy", 20*time.Second, "time before the first fault")
 	pflag.DurationVar(&o.faultTime, "hold", 15*time.Second, "time until a fault is undone")
 	pflag.DurationVar(&o.recoveryTime, "recovery", 25*time.Second, "time from then until the next fault")
+	pflag.BoolVar(&o.isSecure, "secure", false, "use TLS and tokens on all connections")
 	addFieldsFlag(&o.nodeArguments, "node-flags", "space-separated flags for qcommit node")
 	addFieldsFlag(&o.initArguments, "init-flags", "space-separated flags for qcommit init")
 	addFieldsFlag(&o.benchArguments, "bench-flags",

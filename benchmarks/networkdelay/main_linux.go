@@ -40,10 +40,12 @@ func main() {
 		unshare := []string{"env", isolatedVariable + "=1", "unshare", "--map-root-user", "--net"}
 		log.Fatal(syscall.Exec("/usr/bin/env", slices.Concat(unshare, os.Args), os.Environ()))
 	}
-	if err := startRelays(cpus, *roundTrip/2); err != nil {
+	histograms := make([]latenessHistogram, len(cpus))
+	if err := startRelays(cpus, *roundTrip/2, histograms); err != nil {
 		log.Fatal(err)
 	}
 	err = runCommand(pflag.Args())
+	log.Print(describeLateness(histograms))
 	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		os.Exit(exit.ExitCode())
 	} else if err != nil {

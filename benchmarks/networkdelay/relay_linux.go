@@ -29,15 +29,15 @@ const (
 )
 
 // startRelays creates a TUN device with one queue for each of cpus, and routes the loopback traffic through it. The
-// kernel assigns each connection to one queue, so its packets stay in order.
-func startRelays(cpus []int, delay time.Duration) error {
-	for _, cpu := range cpus {
+// kernel assigns each connection to one queue, so its packets stay in order. histograms has one element per CPU.
+func startRelays(cpus []int, delay time.Duration, histograms []latenessHistogram) error {
+	for index, cpu := range cpus {
 		descriptor, err := openDeviceQueue()
 		if err != nil {
 			return fmt.Errorf("create the TUN device %q: %w", deviceName, err)
 		}
 		go func() {
-			err := relayPackets(descriptor, cpu, delay)
+			err := relayPackets(descriptor, cpu, delay, &histograms[index])
 			log.Fatalf("relay on CPU %d: %v", cpu, err)
 		}()
 	}
@@ -69,7 +69,7 @@ type delayedPacket struct {
 
 // relayPackets writes each packet back after delay, and returns only with an error. It polls instead of sleeping,
 // because the wake-up of an idle virtual CPU would add a variable part of the delay.
-func relayPackets(descriptor, cpu int, delay time.Duration) error {
+func relayPackets(descriptor, cpu int, delay time.Duration, histogram *latenessHistogram) error {
 	runtime.LockOSThread()
 	var affinity unix.CPUSet
 	affinity.Set(cpu)
@@ -84,12 +84,19 @@ func relayPackets(descriptor, cpu int, delay time.Duration) error {
 		if err == nil {
 			contents.Write(readBuffer[:size])
 			packets = append(packets, delayedPacket{size, time.Now().Add(delay)})
-		} else if !errors.Is(err, unix.EAGAIN) {
+			continue // Reads have priority, so that a backlog is in packets, where histogram sees it.
+		}
+		if !errors.Is(err, unix.EAGAIN) {
 			return fmt.Errorf("read a packet: %w", err)
 		}
-		if len(packets) == 0 || time.Until(packets[0].dueTime) > 0 {
+		if len(packets) == 0 {
 			continue
 		}
+		lateness := time.Since(packets[0].dueTime)
+		if lateness < 0 {
+			continue
+		}
+		histogram.addPacket(lateness)
 		if _, err := unix.Write(descriptor, contents.Next(packets[0].size)); err != nil {
 			return fmt.Errorf("write a packet: %w", err)
 		}

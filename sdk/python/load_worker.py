@@ -2,10 +2,12 @@
 
 import asyncio
 import json
+import os
 import random
 import sys
 import time
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import qcommit
 
@@ -62,7 +64,7 @@ async def read_tail(client: qcommit.AsyncClient, session: Session) -> str | None
 async def run_request(client: qcommit.AsyncClient, session: Session, scheduled_time: float) -> None:
     is_commit = random.random() * (1 + READS_PER_COMMIT) < 1
     commit_size = MESSAGE_COUNT * MESSAGE_SIZE if is_commit else 0
-    result: dict[str, object] = {"scheduled_s": scheduled_time, "commit_size": commit_size}
+    result: dict[str, object] = {"scheduled_s": scheduled_time, "start_s": get_offset(), "commit_size": commit_size}
     try:
         violation = await (commit_messages if is_commit else read_tail)(client, session)
         if violation:
@@ -73,9 +75,17 @@ async def run_request(client: qcommit.AsyncClient, session: Session, scheduled_t
     print(json.dumps(result))
 
 
+def create_client() -> qcommit.AsyncClient:
+    """Return a client with the credentials that the environment names for the command line."""
+    ca_file, token_file = os.environ.get("QCOMMIT_TLS_CA"), os.environ.get("QCOMMIT_TOKEN_FILE")
+    tls = qcommit.TLSConfig(ca_file=ca_file) if ca_file else None
+    token = Path(token_file).read_text().strip() if token_file else None
+    return qcommit.AsyncClient(JOB["endpoints"], timeout=JOB["timeout_s"], tls=tls, token=token)
+
+
 async def generate_load() -> None:
     sessions = [Session(f"{JOB['session_prefix']}{index}") for index in range(SESSION_COUNT)]
-    async with qcommit.AsyncClient(JOB["endpoints"], timeout=JOB["timeout_s"]) as client, asyncio.TaskGroup() as tasks:
+    async with create_client() as client, asyncio.TaskGroup() as tasks:
         # A worker that starts late skips the missed part of the warmup.
         scheduled_time = min(0.0, max(-JOB["warmup_s"], get_offset()))
         while scheduled_time < JOB["duration_s"]:

@@ -46,6 +46,7 @@ type workerResult struct {
 	// CommitSize is the size of a commit's messages, or 0 for a tail read.
 	CommitSize       int          `json:"commit_size"`
 	ScheduledSeconds float64      `json:"scheduled_s"`
+	StartSeconds     float64      `json:"start_s"`
 	EndSeconds       float64      `json:"end_s"`
 	Error            *workerError `json:"error"`
 	Violation        string       `json:"violation"`
@@ -122,6 +123,7 @@ func (r *recorder) recordWorkerResults(output io.Reader) error {
 		if scheduledTime >= 0 && !r.isMeasured(scheduledTime) {
 			return fmt.Errorf("scheduled_s is %v; expected less than %d", result.ScheduledSeconds, len(r.seconds))
 		}
+		r.recordLatency(schedulingLag, scheduledTime, time.Duration(result.StartSeconds*float64(time.Second)), nil)
 		var requestError error
 		if result.Error != nil {
 			requestError = result.Error

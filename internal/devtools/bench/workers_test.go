@@ -14,8 +14,8 @@ func runShellWorkers(t *testing.T, script string) (*Report, error) {
 }
 
 func TestWorkerResultsAreRecordedBySecond(t *testing.T) {
-	report, err := runShellWorkers(t, `echo '{"commit_size": 9, "scheduled_s": 0.5, "end_s": 0.75}
-		{"scheduled_s": 1.5, "end_s": 3.5, "error": {"code": "unavailable", "message": "timeout"}}
+	report, err := runShellWorkers(t, `echo '{"commit_size": 9, "scheduled_s": 0.5, "start_s": 0.625, "end_s": 0.75}
+		{"scheduled_s": 1.5, "start_s": 1.5, "end_s": 3.5, "error": {"code": "unavailable", "message": "timeout"}}
 		{"scheduled_s": -0.5, "end_s": 0, "violation": "stale read"}'`)
 	if err != nil {
 		t.Fatal(err)
@@ -23,6 +23,9 @@ func TestWorkerResultsAreRecordedBySecond(t *testing.T) {
 	first, second := report.Seconds[0], report.Seconds[1]
 	if first.LongestStall != 250 || second.ErrorCounts["unavailable"] != 2 || second.UnixSecond != 1002 {
 		t.Errorf("seconds = %+v", report.Seconds)
+	}
+	if delay := report.Latencies["scheduling_lag"].P99; delay < 124 || delay > 126 {
+		t.Errorf("the p99 of the send delay is %v ms; expected 125", delay)
 	}
 	if report.AcknowledgedCount != 2 || report.ViolationCount != 2 {
 		t.Errorf("findings = %+v", report.Findings)

@@ -1,5 +1,6 @@
 // A worker of `qcommit bench workers`: open-loop commits and tail reads, with every answer verified.
 import { randomBytes, randomInt } from "node:crypto";
+import { readFile } from "node:fs/promises";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { NotFoundError, QcommitClient, QcommitError } from "qcommit";
@@ -11,7 +12,14 @@ const tailCount = 20;
 const readsPerCommit = 0.2;
 
 const job = await json(process.stdin);
-const client = await QcommitClient.connect({ endpoints: job.endpoints, timeoutMs: job.timeout_s * 1000 });
+// The credentials are those that the environment names for the command line.
+const { QCOMMIT_TLS_CA: caFile, QCOMMIT_TOKEN_FILE: tokenFile } = process.env;
+const client = await QcommitClient.connect({
+  endpoints: job.endpoints,
+  timeoutMs: job.timeout_s * 1000,
+  tls: caFile ? { ca: await readFile(caFile) } : undefined,
+  token: tokenFile ? (await readFile(tokenFile, "utf8")).trim() : undefined,
+});
 const getOffset = () => (performance.timeOrigin + performance.now()) / 1000 - job.origin_unix_s;
 
 // nextIndex is the end of the latest acknowledged commit. tail holds the last acknowledged messages by index.
@@ -58,7 +66,8 @@ async function readTail(session) {
 
 async function runRequest(session, scheduledTime) {
   const isCommit = Math.random() * (1 + readsPerCommit) < 1;
-  const result = { scheduled_s: scheduledTime, commit_size: isCommit ? messageCount * messageSize : 0 };
+  const commitSize = isCommit ? messageCount * messageSize : 0;
+  const result = { scheduled_s: scheduledTime, start_s: getOffset(), commit_size: commitSize };
   try {
     const violation = await (isCommit ? commitMessages(session) : readTail(session));
     if (violation) result.violation = `session ${session.id}: ${violation}`;
