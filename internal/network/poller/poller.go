@@ -152,6 +152,7 @@ func (p *Poller) Wait(ctx context.Context, timeout time.Duration) bool {
 		p.watchedContext = ctx
 		context.AfterFunc(ctx, p.Notify)
 	}
+	p.selector.requestYield()
 	now := time.Now()
 	for deadline := now.Add(timeout); ctx.Err() == nil; {
 		sleepTime := time.Hour

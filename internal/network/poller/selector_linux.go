@@ -132,6 +132,10 @@ func (s *selector) yieldIfDue() {
 	}
 }
 
+// requestYield makes the next wait yield first. A goroutine that the caller has woken then runs on this thread at once.
+// Otherwise another thread has to wake up and steal it, which takes 0.1 ms on a virtual machine.
+func (s *selector) requestYield() { s.yieldTime = time.Time{} }
+
 // waitForWake returns after timeout, wake or a signal.
 func (s *selector) waitForWake(timeout time.Duration) {
 	yieldWhileMarking()

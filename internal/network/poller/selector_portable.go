@@ -86,6 +86,9 @@ func (s *selector) waitForInput(timeout time.Duration) (descriptors []int) {
 	return descriptors
 }
 
+// requestYield has no effect, because each wait of this selector passes through the Go scheduler.
+func (*selector) requestYield() {}
+
 // waitForWake returns after timeout or wake.
 func (s *selector) waitForWake(timeout time.Duration) {
 	select {
