@@ -125,7 +125,7 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 		Executable: options.binary, Directory: filepath.Join(options.outputDirectory, "cluster"),
 		NodeCount: options.nodeCount, NodeCPUs: options.cpus.nodes, StoreCPUs: options.cpus.store,
 		IsStoreInMemory: true, IsSecure: options.isSecure,
-		NodeArguments:   options.nodeArguments, InitArguments: options.initArguments, Network: b.network,
+		NodeArguments: options.nodeArguments, InitArguments: options.initArguments, Network: b.network,
 	})
 	return err
 }

@@ -86,6 +86,8 @@ func newNodeCommand() *cobra.Command {
 		"silence after which a node's replicas are rebuilt elsewhere")
 	flags.Var(&options.ClientRouting, "client-routing",
 		"how the SDKs reach leaders: direct, gateway, or auto for gateways above 128 nodes")
+	flags.DurationVar(&options.SlowRequestThreshold, "slow-request-threshold", options.SlowRequestThreshold,
+		"duration from which a request is logged, with the time of each stage")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.BoolVar(&options.AllowsVersionedBucket, "allow-versioned-bucket", false,
 		"confirm that a lifecycle rule expires the bucket's noncurrent versions, so that status reports no problem")

@@ -128,12 +128,12 @@ func (c *Call) waitForSnapshot() backend.Result {
 
 // waitForWrite waits even if the client has left, so that the write stays within the bounds on calls and memory while
 // the backend holds it.
-func (c *Call) waitForWrite() *pb.Response {
+func (c *Call) waitForWrite() backend.Result {
 	if results := c.results.Take(c.pipeline.ctx, c.request.getRemainingTime()); len(results) > 0 {
-		return results[0].Response
+		return results[0]
 	}
-	return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"the write was not acknowledged within %s", c.request.getAge().Round(time.Millisecond))}
+	return backend.Result{Response: &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"the write was not acknowledged within %s", c.request.getAge().Round(time.Millisecond))}}
 }
 
 func (c *Call) queueRequest(run *requestRun, r *request, content requestContent, queued admission.Request) {

@@ -17,7 +17,8 @@ import (
 // If this node's clock is wrong, the leader refuses the time in a generated ID. If no attempt can have taken effect,
 // the write is then repeated with an ID with the cluster's time. Neither that proof nor the expiry of the second ID
 // depends on the age of the call, because both clocks of a suspended machine can stop.
-func (c *Call) continueWrite(run *requestRun, response *pb.Response) {
+func (c *Call) continueWrite(run *requestRun, result backend.Result) {
+	response := result.Response
 	if isForwardable(response.Error) {
 		response = c.retryAtLeader(response.Error)
 	}
@@ -28,7 +29,7 @@ func (c *Call) continueWrite(run *requestRun, response *pb.Response) {
 			return
 		}
 	}
-	c.request.finish(response)
+	c.request.finishWithTimes(response, result.Times)
 }
 
 // isTimeRefusedWithoutEffect reports whether err is a leader's own refusal of the time in a commit ID. Each

@@ -72,6 +72,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// RequestTimeout is the timeout of a Call whose context has none. Reads and flushes get a multiple of it.
 	RequestTimeout time.Duration
+	// SlowRequestThreshold is the duration from which a request is logged.
+	SlowRequestThreshold time.Duration
 }
 
 // Pipeline executes the requests of all protocols on one node. Its exported fields do not change.
@@ -107,10 +109,12 @@ func New(options Options) *Pipeline {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.StallTimeout = cmp.Or(options.StallTimeout, timeouts.ClientStall)
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, timeouts.ServerRequest)
+	options.SlowRequestThreshold = cmp.Or(options.SlowRequestThreshold, timeouts.SlowRequest)
 	options.Leaderships = cmp.Or(options.Leaderships, backend.NewLeaderships(runtime))
 	p := &Pipeline{
 		Options: options, runtime: runtime, results: backend.NewResultQueue(runtime),
-		Reporter: report.NewReporter(runtime, options.Logger, options.Registerer, options.Security),
+		Reporter: report.NewReporter(runtime, options.Logger, options.Registerer, options.Security,
+			options.SlowRequestThreshold),
 		Directory: routing.NewDirectory(routing.Options{
 			Runtime: runtime, Mode: options.ClientRouting, GetRoutes: options.GetRoutes,
 			Leaderships: options.Leaderships, CoreCount: options.CoreCount,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/frontend/report"
 	"github.com/qcommit/qcommit/internal/security"
@@ -108,11 +109,15 @@ func (r *request) start(run *requestRun, content requestContent) {
 }
 
 // finish ends a write, or a request that is refused before its start, and queues response.
-func (r *request) finish(response *pb.Response) {
+func (r *request) finish(response *pb.Response) { r.finishWithTimes(response, backend.WriteTimes{}) }
+
+func (r *request) finishWithTimes(response *pb.Response, times backend.WriteTimes) {
 	if r.execution.ReleaseWrite(r.caller.queueClient, r.timeout) {
 		response.WithholdsCredit = true // A gateway also passes on that of the leader.
 	}
-	r.caller.pipeline.Reporter.RecordRequest(&r.caller.origin, r.newReport(response.Error))
+	record := r.newReport(response.Error)
+	record.StartTime, record.WriteTimes = r.startTime, times
+	r.caller.pipeline.Reporter.RecordRequest(&r.caller.origin, record)
 	response.Id = r.id
 	r.caller.source.addResponse(response)
 }

@@ -12,7 +12,7 @@ func (p *Pipeline) handleResults() {
 		for _, result := range p.results.Take(p.ctx, sched.NoTimeout) {
 			switch owner := result.Owner.(type) {
 			case *writeGroup:
-				owner.finishWrite(result.Response)
+				owner.finishWrite(result.Response, result.Times)
 			case *capacity.Pool:
 				owner.ReportEvent(capacity.EventLoopIteration)
 			case *query:

@@ -71,13 +71,13 @@ func prepareWrite(commit *pb.CommitRequest, deletion *pb.DeleteRequest) (write b
 }
 
 // finishWrite handles the backend's response to one write of a stream.
-func (g *writeGroup) finishWrite(response *pb.Response) {
+func (g *writeGroup) finishWrite(response *pb.Response, times backend.WriteTimes) {
 	r := &g.requests[response.Id]
 	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER {
 		// The requests that wait for the partition would otherwise take its capacity, only to get the same answer.
 		r.execution.RefuseWaiters(response.Error)
 	}
-	r.finish(response)
+	r.finishWithTimes(response, times)
 	r.batch.release()
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	DescribeProcess func() *controllerpb.ProcessReport
 	// MeasureCPU is controller.AgentOptions.MeasureCPU.
 	MeasureCPU func() float64
+	// HandleBurst, if set, is called at the start of each burst of requests. It must not block.
+	HandleBurst func(isInBurst func() bool)
 	// GenerateKey is nil, except in the simulation.
 	GenerateKey tree.KeyFunc
 
@@ -79,6 +81,8 @@ type Settings struct {
 	MemtableSize    int64
 	FlushInterval   time.Duration
 	DeadNodeTimeout time.Duration
+	// SlowRequestThreshold is the duration from which a request is logged.
+	SlowRequestThreshold time.Duration
 
 	// MemoryCacheSize is divided among unflushed entries, flushed commits and index pages.
 	MemoryCacheSize int64
@@ -110,7 +114,8 @@ func GetDefaultSettings() Settings {
 	return Settings{
 		ResidentLimit: 4 << 30, SpillDelay: 15 * time.Second, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
 		Values: clustersettings.GetDefaults(), DeadNodeTimeout: timeouts.DeadNode,
-		MemoryCacheSize: 448 << 20, DiskCacheSize: 64 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
+		SlowRequestThreshold: timeouts.SlowRequest,
+		MemoryCacheSize:      448 << 20, DiskCacheSize: 64 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
 	}
 }
 
@@ -140,6 +145,7 @@ func (s Settings) Validate() error {
 		checkMinimum("--disk-cache", s.DiskCacheSize, 0),
 		checkMinimum("--flush-interval", s.FlushInterval, 10*time.Millisecond),
 		checkMinimum("--dead-node-timeout", s.DeadNodeTimeout, time.Second),
+		checkMinimum("--slow-request-threshold", s.SlowRequestThreshold, time.Millisecond),
 		s.Values.Validate(),
 	)
 }

@@ -145,6 +145,7 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	n.scheduler = pacing.NewScheduler(c.Runtime)
+	n.scheduler.Bursts.HandleStart = c.HandleBurst
 	supportedVersion := cmp.Or(c.SupportedFormatVersion, clusterformat.Newest)
 	n.formats = clusterformat.NewGate(supportedVersion, c.Runtime.Elapsed, c.Logger)
 	n.verifier = rollback.NewVerifier(rollback.Options{

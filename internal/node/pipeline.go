@@ -9,5 +9,6 @@ func (n *Node) CompletePipelineOptions(options frontend.Options) frontend.Option
 	options.Address, options.GetReadiness = n.config.Address, n.GetReadiness
 	options.Backend, options.Leaderships = n.Backend(), n.Leaderships()
 	options.GetRoutes, options.CheckPeer = n.Agent().GetRoutes, n.Agent().Upgrader().CheckPeer
+	options.SlowRequestThreshold = n.config.SlowRequestThreshold
 	return options
 }

@@ -16,10 +16,8 @@ const minWindowSize, maxWindowSize = 2, 24
 type fragmentWindow struct {
 	proposals []fragmentProposal
 	// extraSize is the window's size beyond minWindowSize.
-	extraSize float64
-	// minLatencies holds the minimum of the current and of the previous period, or 0.
-	minLatencies [2]time.Duration
-	periodStart  time.Duration
+	extraSize  float64
+	minLatency recentMinimum
 }
 
 type fragmentProposal struct {
@@ -45,16 +43,10 @@ func (w *fragmentWindow) completeFragment(index uint64, now time.Duration) {
 	if len(w.proposals) == 0 || w.proposals[0].index != index {
 		return
 	}
-	latency := max(1, w.getOldestAge(now))
+	latency := w.getOldestAge(now)
 	w.proposals = slices.Delete(w.proposals, 0, 1)
-	if now-w.periodStart > timeouts.FragmentLatencyPeriod || w.minLatencies[0] == 0 {
-		w.minLatencies, w.periodStart = [2]time.Duration{latency, w.minLatencies[0]}, now
-	}
-	w.minLatencies[0] = min(w.minLatencies[0], latency)
-	base := w.minLatencies[0]
-	if w.minLatencies[1] != 0 {
-		base = min(base, w.minLatencies[1])
-	}
+	w.minLatency.addSample(now, latency)
+	base := w.minLatency.getMinimum()
 	if latency-base <= max(timeouts.FragmentQueueDelay, base/2) {
 		w.extraSize = min(w.extraSize+0.25, maxWindowSize-minWindowSize)
 	} else {

@@ -8,17 +8,18 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// journal/data-plane.md and journal/saturated-nodes.md have the measurements behind these values.
-// roundShare is the interval between rounds as a share of the median replication latency.
-const roundShare = 0.4
+// roundShare is the interval between rounds as a share of the queueing delay. journal/latency-tail.md and
+// journal/saturated-nodes.md have the measurements.
+const roundShare = 0.5
 
-// roundPacer bounds a node's packets. A round costs the same packets and syncs however many commits it
-// has, so a busy node starts only a few per replication latency. A saturated node has a higher latency, and so
-// spends less on rounds.
+// roundPacer bounds a node's packets. A round costs the same packets and syncs however many commits it has, so a busy
+// node collects commits for a part of the queueing delay: the median replication latency above the recent minimum.
+// A saturated node thus spends less on rounds. A slow network or disk adds no wait, because none would shorten it.
 type roundPacer struct {
 	// interval is a time.Duration that any task may read.
-	interval atomic.Int64
-	latency  median.Estimator
+	interval   atomic.Int64
+	latency    median.Estimator
+	minLatency recentMinimum
 
 	windowStart     time.Duration
 	submissionCount int
@@ -27,9 +28,15 @@ type roundPacer struct {
 // GetRoundInterval implements backend.Backend.
 func (s *Shard) GetRoundInterval() time.Duration { return time.Duration(s.pacer.interval.Load()) }
 
+func (r *roundPacer) addLatency(now, latency time.Duration) {
+	r.latency.Add(latency)
+	r.minLatency.addSample(now, latency)
+}
+
 func (r *roundPacer) addSubmissions(now time.Duration, count int) {
 	if elapsed := now - r.windowStart; elapsed >= timeouts.SubmissionRateWindow {
-		interval := min(time.Duration(roundShare*float64(r.latency.Get())), timeouts.MaxRoundInterval)
+		queueingDelay := max(0, r.latency.Get()-r.minLatency.getMinimum())
+		interval := min(time.Duration(roundShare*float64(queueingDelay)), timeouts.MaxRoundInterval)
 		if time.Duration(r.submissionCount)*interval < elapsed {
 			interval = 0 // Submissions are further apart than that, so waiting would rarely save a round.
 		}

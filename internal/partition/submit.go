@@ -22,7 +22,9 @@ func (s *Shard) Submit(submissions ...backend.Submission) {
 func (s *Shard) startSubmissions(batch submissionBatch) {
 	submissions, arrivedAt := batch.submissions, batch.arrivedAt
 	s.pacer.addSubmissions(s.host.Now(), len(submissions))
+	requestCount := 0
 	for _, submission := range submissions {
+		requestCount += max(1, len(submission.Writes))
 		if submission.Read != nil {
 			s.startRead(submission.Read, submission.Sink, arrivedAt)
 		}
@@ -33,6 +35,7 @@ func (s *Shard) startSubmissions(batch submissionBatch) {
 			s.results.Add(submission.Sink, nil, nil)
 		}
 	}
+	s.node.Scheduler.Bursts.RecordRequests(requestCount)
 }
 
 func (s *Shard) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {

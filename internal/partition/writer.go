@@ -44,6 +44,8 @@ type proposal struct {
 	size       int
 	proposedAt time.Duration
 	writes     []acceptedWrite
+	// syncedAt is 0 until the entry is durable on this node.
+	syncedAt time.Duration
 }
 
 // writer proposes and answers the writes of one term. Its evaluator decides their results, and largeWrites and
@@ -63,8 +65,12 @@ type writer struct {
 
 	proposals     []proposal
 	proposedBytes int
-	largeWrites   largeWrites
-	pageLoads     pageLoads
+	// unsyncedCount counts the latest proposals that are not durable on this node, including completed ones.
+	unsyncedCount int
+	// syncCallback is recordSync, bound once to save an allocation per entry.
+	syncCallback func()
+	largeWrites  largeWrites
+	pageLoads    pageLoads
 }
 
 func newWriter(p *partition) *writer {
@@ -74,6 +80,7 @@ func newWriter(p *partition) *writer {
 	}
 	w.evaluator = session.NewEvaluator(&w.committed, max(p.state.LastVersion, p.state.Manifest.HistoryVersion))
 	w.pageLoads = pageLoads{handler: w, wakeGroup: p.state.Group.Wake}
+	w.syncCallback = w.recordSync
 	return w
 }
 
@@ -150,11 +157,23 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	}
 	w.shard.entryBuffer = entry
 	if len(accepted) > 0 {
-		w.proposals = append(w.proposals, proposal{w.state.Propose(entry), len(entry), w.shard.host.Now(), accepted})
+		w.proposals = append(w.proposals, proposal{
+			index: w.state.Propose(entry), size: len(entry), proposedAt: w.shard.host.Now(), writes: accepted,
+		})
+		w.unsyncedCount++
+		w.shard.host.AfterSync(w.syncCallback)
 		w.proposedBytes += len(entry)
 		w.metrics.queueDuration.Observe((w.shard.host.Now() - accepted[0].arrivedAt).Seconds())
 	}
 	return consumedCount
+}
+
+// recordSync runs once for each proposal, in their order.
+func (w *writer) recordSync() {
+	if index := len(w.proposals) - w.unsyncedCount; index >= 0 {
+		w.proposals[index].syncedAt = w.shard.host.Now()
+	}
+	w.unsyncedCount--
 }
 
 // acceptWrite fills r and returns true. Otherwise it answers write without a change, or starts to load its pages.
@@ -209,16 +228,22 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	w.proposals = slices.Delete(w.proposals, 0, 1)
 	w.proposedBytes -= completed.size
 	responses := make([]session.ResponseStorage, len(completed.writes))
+	times := backend.WriteTimes{
+		Proposed: completed.proposedAt, Synced: completed.syncedAt,
+		Committed: w.shard.host.Now(), Applied: w.node.Runtime.Elapsed(),
+	}
 	for offset, write := range completed.writes {
 		w.evaluator.RemoveAppliedWrite(write.Request, write.outcome.Version)
 		bufferedSize -= getAdmissionSize(write.Write)
-		w.shard.respond(write.sink, w.evaluator.FillResponse(&responses[offset], write.Request, write.outcome))
+		response := w.evaluator.FillResponse(&responses[offset], write.Request, write.outcome)
+		times.Submitted = write.arrivedAt
+		w.shard.results.AddReplicatedWrite(write.sink, response, times)
 	}
 	w.node.Budget.ChargeOverhead(bufferedSize)
 	w.partition.flushes.GetBacklogLimiter().ChargeBytes(bufferedSize)
 	w.metrics.writes.Add(float64(len(completed.writes)))
 	latency := w.shard.host.Now() - completed.proposedAt
-	w.shard.pacer.latency.Add(latency)
+	w.shard.pacer.addLatency(w.shard.host.Now(), latency)
 	w.shard.cache.RecordLatency(latency)
 	w.metrics.replicationDuration.Observe(latency.Seconds())
 }

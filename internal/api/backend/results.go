@@ -22,6 +22,15 @@ type Result struct {
 	Owner    any
 	Response *pb.Response
 	Snapshot Snapshot
+	// Times is zero, except for a write that was replicated.
+	Times WriteTimes
+}
+
+// WriteTimes has the times, by sched.Runtime.Elapsed, at which a write passed the stages of the backend.
+type WriteTimes struct {
+	Submitted, Proposed, Committed, Applied time.Duration
+	// Synced is the end of the leader's own sync, or 0 if two followers were faster.
+	Synced time.Duration
 }
 
 // ReadPage completes the read that r answers.
@@ -71,7 +80,13 @@ type ResultBatch struct {
 // Add takes ownership of response and snapshot, which may be nil.
 func (b *ResultBatch) Add(sink Sink, response *pb.Response, snapshot Snapshot) {
 	b.queues = append(b.queues, sink.Queue)
-	b.results = append(b.results, Result{sink.Owner, response, snapshot})
+	b.results = append(b.results, Result{Owner: sink.Owner, Response: response, Snapshot: snapshot})
+}
+
+// AddReplicatedWrite takes ownership of response.
+func (b *ResultBatch) AddReplicatedWrite(sink Sink, response *pb.Response, times WriteTimes) {
+	b.queues = append(b.queues, sink.Queue)
+	b.results = append(b.results, Result{Owner: sink.Owner, Response: response, Times: times})
 }
 
 // Publish moves the results to their queues, with one lock and one wake-up for consecutive results of one queue. It

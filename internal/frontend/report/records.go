@@ -12,7 +12,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -37,6 +36,9 @@ type Request struct {
 	Err     *pb.Error
 	// Duration includes the waits for execution, for the confirmation of the leader, and for response memory.
 	Duration, QueueTime, ConfirmationTime, MemoryTime time.Duration
+	// StartTime is on the clock of WriteTimes, which is zero unless this node has replicated the request.
+	StartTime  time.Duration
+	WriteTimes backend.WriteTimes
 }
 
 // RecordRequest records the end of a request in the metrics and the logs. It does not block.
@@ -50,7 +52,7 @@ func (r *Reporter) RecordRequest(origin *Origin, report Request) {
 	case report.Removal != "" && report.mayHaveSucceeded():
 		r.auditLog.addRecord(slog.LevelInfo, report.Removal, report.getAttributes(origin)...)
 	}
-	message := report.getSlowLogMessage()
+	message := report.getSlowLogMessage(r.slowThreshold)
 	if message == "" || !r.slowLog.admitRecord(origin.Token.slowLogLimit) {
 		return
 	}
@@ -61,7 +63,29 @@ func (r *Reporter) RecordRequest(origin *Origin, report Request) {
 		slog.Duration("confirmation", report.ConfirmationTime),
 		slog.Duration("memory", report.MemoryTime),
 		slog.Duration("execution", report.Duration-report.QueueTime-report.ConfirmationTime-report.MemoryTime),
+		slog.GroupAttrs("stages", report.getStageAttributes()...),
 	)...)
+}
+
+// getStageAttributes divides the execution of a replicated write. The leader's own sync runs beside the replication.
+func (r *Request) getStageAttributes() []slog.Attr {
+	times := r.WriteTimes
+	if times.Applied == 0 {
+		return nil
+	}
+	// The event loop reads its clock before it takes its submissions.
+	proposedTime := max(times.Proposed, times.Submitted)
+	attributes := []slog.Attr{
+		slog.Duration("validation", times.Submitted-r.StartTime-r.QueueTime),
+		slog.Duration("proposal", proposedTime-times.Submitted),
+		slog.Duration("replication", times.Committed-proposedTime),
+		slog.Duration("apply", times.Applied-times.Committed),
+		slog.Duration("completion", r.StartTime+r.Duration-times.Applied),
+	}
+	if times.Synced != 0 {
+		attributes = append(attributes, slog.Duration("own_sync", times.Synced-proposedTime))
+	}
+	return attributes
 }
 
 // GetRemoval returns the audit message of a write that can remove messages, and otherwise "". Both may be nil.
@@ -82,14 +106,14 @@ func (r *Request) mayHaveSucceeded() bool {
 }
 
 // getSlowLogMessage returns "" for a request that does not belong in the slow log.
-func (r *Request) getSlowLogMessage() string {
+func (r *Request) getSlowLogMessage(threshold time.Duration) string {
 	switch r.Err.GetCode() {
 	case pb.ErrorCode_ERROR_CODE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_BUFFER_FULL:
 		return "refused request"
 	case pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 		return "failed request"
 	}
-	if r.Duration >= timeouts.SlowRequest && !IsLongCall(r.Operation) {
+	if r.Duration >= threshold && !IsLongCall(r.Operation) {
 		return "slow request"
 	}
 	return ""

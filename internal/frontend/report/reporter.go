@@ -4,6 +4,7 @@ package report
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
@@ -24,15 +25,18 @@ type Reporter struct {
 	metrics                 *metrics
 	slowLog, auditLog       *requestLog
 	anonymousDenialLogLimit *rate.Limiter
+	slowThreshold           time.Duration
 }
 
 // NewReporter starts the tasks that write the logs. The caller must call Close. credentials may be nil.
+// A request is slow if it takes at least slowThreshold.
 func NewReporter(
 	runtime sched.Runtime, logger *slog.Logger, registerer prometheus.Registerer, credentials *security.Config,
+	slowThreshold time.Duration,
 ) *Reporter {
 	counters := newMetrics(registerer, credentials)
 	return &Reporter{
-		metrics: counters, anonymousDenialLogLimit: newLogLimit(denialLogRate),
+		metrics: counters, anonymousDenialLogLimit: newLogLimit(denialLogRate), slowThreshold: slowThreshold,
 		slowLog:  startRequestLog(runtime, "slow", logger, counters),
 		auditLog: startRequestLog(runtime, "audit", logger, counters),
 	}

@@ -181,6 +181,7 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 		config.LoopSignal = loopPoller
 	}
 	config.BootClock = bootclock.ReadSystemClock(config.Runtime)
+	config.HandleBurst = goruntime.PostponeCollection
 	config.HasPendingOverwrites = filesystem.HasPendingOverwrites
 	removeSpoolFiles(options.DataDirectory)
 	serverOptions := server.Options{

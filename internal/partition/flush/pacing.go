@@ -16,7 +16,7 @@ const flushDutyCycle = 0.6
 func (s *Service) newFlushSchedule(table *session.Memtable) *pacing.Schedule {
 	period := min(table.SealedAt-table.FirstWriteAt, timeouts.PacedFlush, s.node.GetFlushInterval()/2)
 	rate := float64(table.Size) / (flushDutyCycle * max(period, time.Millisecond).Seconds())
-	return pacing.NewSchedule(s.node.Runtime, rate, table.SealedAt+period)
+	return s.node.Scheduler.NewSchedule(rate, table.SealedAt+period)
 }
 
 // expediteUrgentUploads ends the pacing of uploads that a caller waits for, or that the buffer needs.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
@@ -35,6 +36,8 @@ type Schedule struct {
 	runtime        sched.Runtime
 	bytesPerSecond float64
 	deadline       atomic.Int64 // a value of Runtime.Elapsed
+	// bursts is nil for work that does not yield to requests.
+	bursts *BurstDetector
 }
 
 // NewSchedule returns a Schedule with at least MinRate. From deadline on, work runs at full speed.
@@ -91,6 +94,9 @@ func (p *Pacer) finishStep() time.Duration {
 	stepDuration := GetDuration(p.pendingSize, p.schedule.bytesPerSecond)
 	p.pendingSize = 0
 	p.dueTime = max(p.dueTime+stepDuration, now-maxLag)
+	if p.schedule.bursts.IsInBurst() {
+		p.dueTime = max(p.dueTime, now+timeouts.BurstStepInterval)
+	}
 	pause := min(p.dueTime, time.Duration(p.schedule.deadline.Load())) - now
 	if pause < minPause {
 		runtime.Gosched()

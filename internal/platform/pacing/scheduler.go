@@ -67,6 +67,8 @@ const (
 // speed beyond that depends on what the higher classes leave. It is safe for concurrent use.
 type Scheduler struct {
 	runtime sched.Runtime
+	// Bursts is told of the requests of all event loops.
+	Bursts *BurstDetector
 
 	mutex sync.Mutex // guards the fields below
 	// inflowRate is that of the node's leaders, and replicaInflowRate that of all its replicas.
@@ -79,7 +81,7 @@ type Scheduler struct {
 
 // NewScheduler returns the Scheduler of an idle node.
 func NewScheduler(runtime sched.Runtime) *Scheduler {
-	return &Scheduler{runtime: runtime, inflowUpdateTime: runtime.Elapsed()}
+	return &Scheduler{runtime: runtime, Bursts: &BurstDetector{runtime: runtime}, inflowUpdateTime: runtime.Elapsed()}
 }
 
 // GetDuration returns the time that size bytes take at bytesPerSecond.
@@ -112,7 +114,14 @@ func (s *Scheduler) GetRate(class Class) float64 {
 
 // NewPacer returns a Pacer with the current rate of class. It suits a class whose jobs run one at a time.
 func (s *Scheduler) NewPacer(ctx context.Context, class Class) *Pacer {
-	return NewPacer(WithSchedule(ctx, NewSchedule(s.runtime, s.GetRate(class), NoDeadline)))
+	return NewPacer(WithSchedule(ctx, s.NewSchedule(s.GetRate(class), NoDeadline)))
+}
+
+// NewSchedule returns a Schedule whose work nearly stops during a burst of requests, until deadline.
+func (s *Scheduler) NewSchedule(bytesPerSecond float64, deadline time.Duration) *Schedule {
+	schedule := NewSchedule(s.runtime, bytesPerSecond, deadline)
+	schedule.bursts = s.Bursts
+	return schedule
 }
 
 // IsDiskBusy reports whether the inflow is too high for the CacheFill of followers.

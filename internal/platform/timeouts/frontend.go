@@ -10,7 +10,7 @@ const (
 	// STORE_UNAVAILABLE. A flush may upload a full buffer.
 	ServerReadFactor  = 2
 	ServerFlushFactor = 30
-	// SlowRequest is the duration from which a request is logged. It is above that of a read from the object store.
+	// SlowRequest is the default of --slow-request-threshold. It is above the duration of a read from the object store.
 	SlowRequest = 250 * time.Millisecond
 
 	// AdmissionCheckInterval is the period of the checks for expired requests and stalled clients. It also bounds each

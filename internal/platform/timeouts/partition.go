@@ -57,8 +57,8 @@ const (
 	SubmissionRateWindow = 50 * time.Millisecond
 	// FragmentQueueDelay is the queueing delay that fragments may always cause.
 	FragmentQueueDelay = time.Millisecond
-	// FragmentLatencyPeriod is the time after which the minimum latency of fragments starts to expire.
-	FragmentLatencyPeriod = 5 * time.Second
+	// MinimumLatencyPeriod is the time after which the minimum replication latency starts to expire.
+	MinimumLatencyPeriod = 5 * time.Second
 )
 
 // The retention and TTLs.
@@ -75,4 +75,15 @@ const (
 	MaxRetentionRetryDelay = time.Minute
 	// ManifestTimesInterval is the least time between two records of the ages of the manifests.
 	ManifestTimesInterval = time.Second
+)
+
+// The bursts of requests, to which background work yields.
+const (
+	// BurstWindow is the time over which a node counts its requests.
+	BurstWindow = 10 * time.Millisecond
+	// MeanRatePeriod is the time constant of the mean rate that a burst exceeds.
+	MeanRatePeriod = time.Second
+	// BurstStepInterval is the pause after each step of background work during a burst. The work does not stop, so that
+	// none of its transfers appears stalled.
+	BurstStepInterval = 25 * time.Millisecond
 )

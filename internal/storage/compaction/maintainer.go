@@ -404,5 +404,5 @@ func (m *Maintainer) newPaceFunc(ctx context.Context, selected plan, bytesPerSec
 }
 
 func (m *Maintainer) withRate(ctx context.Context, bytesPerSecond float64) context.Context {
-	return pacing.WithSchedule(ctx, pacing.NewSchedule(m.options.Runtime, bytesPerSecond, pacing.NoDeadline))
+	return pacing.WithSchedule(ctx, m.options.Scheduler.NewSchedule(bytesPerSecond, pacing.NoDeadline))
 }
