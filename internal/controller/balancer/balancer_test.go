@@ -252,3 +252,14 @@ func TestSettlingNodeReceivesOnlyToRelieveABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogThatAllNodesThenReportHasNoPenalty(t *testing.T) {
+	var cost nodeCost
+	cost.timeSinceElection = time.Hour
+	for _, medianSeconds := range []float64{0.01, 0.01, 0.4, 0.5} {
+		cost = cost.addMeasurement(Measurement{Utilization: 1, CommitSeconds: 0.5}, medianSeconds, 250*time.Millisecond)
+		if cost.penalty > 0 {
+			t.Fatalf("at a median of %v s, the penalty is %v; expected 0", medianSeconds, cost.penalty)
+		}
+	}
+}
