@@ -236,6 +236,7 @@ func (a *Agent) followMachine() bool {
 	a.metrics.setLeader(nil)
 	if state.leaderTerm != 0 {
 		a.leader = newLeader(a.leaderEnvironment, state)
+		a.leader.announceLeadership()
 	}
 	return true
 }

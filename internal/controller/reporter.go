@@ -172,6 +172,17 @@ func (a *Agent) handleReport(report *controllerpb.NodeReport) {
 	a.sendReportReply(report, reply)
 }
 
+// announceLeadership redirects all nodes to this one. Those without a replica of the controller would otherwise report
+// to a silent former leader for seconds, in which none of them could take over a part of its load.
+func (l *leader) announceLeadership() {
+	for _, node := range l.clusterMap.Nodes {
+		if node.Address != l.address && clustermap.OccupiesAddress(node) {
+			l.agent.sendReportReply(
+				&controllerpb.NodeReport{Node: node}, &controllerpb.ReportReply{RedirectAddress: l.address})
+		}
+	}
+}
+
 func (a *Agent) newReportReply(report *controllerpb.NodeReport) *controllerpb.ReportReply {
 	reply := &controllerpb.ReportReply{}
 	if clusterMap := a.getMap(); clusterMap.IsNewerThan(report.MapEpoch, report.MapVersion) {
@@ -194,7 +205,7 @@ func (r *reporter) handleReportReply(fromAddress string, reply *controllerpb.Rep
 		}
 	}
 	if reply.HintEpoch == 0 {
-		if fromAddress == r.views.view.Load().controllerAddress {
+		if fromAddress == r.views.view.Load().controllerAddress || fromAddress == reply.RedirectAddress {
 			r.views.setControllerAddress("")
 		}
 		r.redirectAddress = reply.RedirectAddress
