@@ -14,7 +14,7 @@ type attempt struct {
 	id        uint64
 	stream    *stream
 	startTime time.Duration
-	// credits counts the attempt if it is a write, and is nil otherwise.
+	// credits counts the attempt if it takes credit, and is nil otherwise.
 	credits *creditWindow
 	// precedingCommitIDs orders a write after the earlier calls of its queue.
 	precedingCommitIDs []string

@@ -1,10 +1,17 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	maxSilentSweepCount = int(timeouts.OverdueAttempt / timeouts.SweepInterval)
+	// minSilentLimit leaves a client of a low rate alone, to which a node that is merely slow often sends nothing.
+	minSilentLimit = 4
 )
 
 // creditWindow bounds the writes in flight to a partition whose leader has been overloaded. The excess waits here,
@@ -16,30 +23,37 @@ type creditWindow struct {
 	waitingQueues []*queue
 	// isSpending is set while a queue from waitingQueues has its turn.
 	isSpending bool
-	// hasRefused is set from the failure of a waiting call until none waits.
-	hasRefused bool
+	// isOverloaded is set from withheld credit, and hasRefused from the failure of a waiting call, until a sweep finds
+	// unused credit.
+	isOverloaded, hasRefused bool
+	// silentSweepCount counts the sweeps since the last response, or since the last one without a write in flight.
+	silentSweepCount int
 }
 
 func (w *creditWindow) hasCredit() bool { return w.limit == 0 || w.writeCount < w.limit }
 
 // addResponse precedes the end of the answered attempt, which is a write.
 func (w *creditWindow) addResponse(response *pb.Response) {
+	w.silentSweepCount = 0
 	switch {
 	case response.WithholdsCredit || isOverload(response.Error):
 		if w.hasCredit() {
 			w.limit = w.writeCount
 		}
-		w.limit = max(1, w.limit-1)
+		w.limit, w.isOverloaded = max(1, w.limit-1), true
 	case w.limit > 0:
 		w.limit++
 	}
 }
 
+// takesCredit is false for a large write, which would keep the small ones waiting for its transfer.
+func (call *call) takesCredit() bool { return call.isWrite() && call.class == smallWrites }
+
 // needsCredit is true for a short read too, which takes no credit. It would otherwise be served in full during an
 // overload, at the cost of the writes. A write with an unknown outcome can no longer be refused.
 func (call *call) needsCredit() bool {
 	if call.isWrite() {
-		return !call.isOutcomeUnknown
+		return call.takesCredit() && !call.isOutcomeUnknown
 	}
 	return call.sessionID != "" && call.getWaitDuration() == 0
 }
@@ -73,7 +87,21 @@ func (d *dispatcher) spendCreditsLocked(w *creditWindow) {
 		d.advanceLocked(q)
 		w.isSpending = false
 	}
-	w.hasRefused = false
+}
+
+// sweepCreditsLocked takes silence for withheld credit, because a node with too little CPU time cannot even say so.
+func (d *dispatcher) sweepCreditsLocked(w *creditWindow) {
+	w.silentSweepCount++
+	if w.writeCount == 0 {
+		w.silentSweepCount = 0
+	}
+	if limit := max(minSilentLimit, w.writeCount); w.silentSweepCount > maxSilentSweepCount {
+		w.limit = min(cmp.Or(w.limit, limit), limit)
+	}
+	d.spendCreditsLocked(w) // An attempt that has ended without a response has returned its credit.
+	if w.hasCredit() {
+		w.isOverloaded, w.hasRefused = false, false
+	}
 }
 
 // getOverloadDeadline returns the last time at which call is sent to an overloaded node. The other half of the timeout
@@ -83,9 +111,9 @@ func (call *call) getOverloadDeadline() time.Duration {
 }
 
 // isCreditOverdue reports whether call waits for credit with too little time left for a certain response.
-func (call *call) isCreditOverdue(now time.Duration) bool {
+func (d *dispatcher) isCreditOverdue(call *call, now time.Duration) bool {
 	return call.state == callWaiting && now >= call.getOverloadDeadline() &&
-		call.queue.isWaitingForCredit && call.needsCredit()
+		call.queue.isWaitingForCredit && call.needsCredit() && d.partitions.findPartition(call.hash).credits.isOverloaded
 }
 
 func (d *dispatcher) refuseWaitingCallLocked(call *call) {

@@ -31,9 +31,9 @@ func (d *dispatcher) sweepLocked() {
 		s.checkSubscriptionsLocked()
 	}
 	for _, call := range d.pending.filter(func(call *call) bool {
-		return call.isCreditOverdue(now) || d.getInterruption(call, now) != nil
+		return d.isCreditOverdue(call, now) || d.getInterruption(call, now) != nil
 	}) {
-		if call.isCreditOverdue(now) {
+		if d.isCreditOverdue(call, now) {
 			d.refuseWaitingCallLocked(call)
 		} else if cause := d.getInterruption(call, now); cause != nil {
 			d.abortLocked(call, cause)
@@ -41,7 +41,7 @@ func (d *dispatcher) sweepLocked() {
 	}
 	d.handleOverdueCallsLocked(now)
 	for _, target := range d.partitions {
-		d.spendCreditsLocked(&target.credits) // An attempt that has ended without a response has returned its credit.
+		d.sweepCreditsLocked(&target.credits)
 	}
 	d.scheduleSweepLocked()
 }

@@ -137,9 +137,14 @@ export class Call {
     return code === pb.ErrorCode.ERROR_CODE_NOT_LEADER || !isSent ? 0 : getBackoffMs(this.failureCount++);
   }
 
+  /** False for a large write, which would keep the small ones waiting for its transfer. */
+  get takesCredit(): boolean {
+    return this.commitId !== undefined && this.trafficClass === "smallWrites";
+  }
+
   /** A short read waits too, but takes no credit. A write with an unknown outcome can no longer be refused. */
   get needsCredit(): boolean {
-    if (this.commitId !== undefined) return !this.isOutcomeUnknown;
+    if (this.commitId !== undefined) return this.takesCredit && !this.isOutcomeUnknown;
     return this.target.sessionId !== undefined && this.#waitMs === 0;
   }
 

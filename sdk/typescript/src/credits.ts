@@ -1,6 +1,11 @@
 import type { CallQueue } from "./call-queue.js";
 import { createFailure, isOverload, type pb } from "./wire.js";
 
+/** The sweeps in `overdueDelayMs`. */
+const maxSilentSweepCount = 4;
+/** Leaves a client of a low rate alone, to which a node that is merely slow often sends nothing. */
+const minSilentLimit = 4;
+
 export const creditRefusal: pb.Error = {
   ...createFailure("the partition's leader is overloaded, and has granted no credit for the request"),
   retryAfterMs: 1000,
@@ -9,9 +14,12 @@ export const creditRefusal: pb.Error = {
 /** Bounds the writes in flight to one partition whose leader has withheld credit, by docs/sdk-rules.md. */
 export class CreditWindow {
   writeCount = 0;
-  /** Set from the failure of a waiting call until none waits. */
+  /** These are set from withheld credit, and from the failure of a waiting call, until a sweep finds unused credit. */
+  isOverloaded = false;
   hasRefused = false;
   #limit = Infinity;
+  /** The sweeps since the last response, or since the last one without a write in flight. */
+  #silentSweepCount = 0;
   /** The elements from `#firstIndex` on wait, in arrival order. Some may have become empty. */
   #queues: CallQueue[] = [];
   #firstIndex = 0;
@@ -31,6 +39,8 @@ export class CreditWindow {
   addResponse({ withholdsCredit, error }: pb.Response): void {
     const isWithheld = withholdsCredit === true || (error !== undefined && isOverload(error));
     this.#limit = isWithheld ? Math.max(1, Math.min(this.#limit, this.writeCount) - 1) : this.#limit + 1;
+    this.isOverloaded ||= isWithheld;
+    this.#silentSweepCount = 0;
   }
 
   /** Passes waiting queues to `advanceQueue` while there is credit. */
@@ -48,7 +58,16 @@ export class CreditWindow {
     if (2 * this.#firstIndex >= this.#queues.length) {
       this.#queues = this.#queues.slice(this.#firstIndex);
       this.#firstIndex = 0;
-      this.hasRefused &&= this.#queues.length > 0;
     }
+  }
+
+  /** Takes silence for withheld credit, because a node with too little CPU time cannot even say so. */
+  sweepCredits(advanceQueue: (queue: CallQueue) => void): void {
+    this.#silentSweepCount = this.writeCount > 0 ? this.#silentSweepCount + 1 : 0;
+    if (this.#silentSweepCount > maxSilentSweepCount)
+      this.#limit = Math.min(this.#limit, Math.max(minSilentLimit, this.writeCount));
+    // An attempt that has ended without a response has returned its credit.
+    this.spendCredits(advanceQueue);
+    if (this.writeCount < this.#limit) this.isOverloaded = this.hasRefused = false;
   }
 }

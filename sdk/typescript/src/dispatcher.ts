@@ -135,7 +135,7 @@ export class Dispatcher {
         partition.credits.addQueue(queue);
         return;
       }
-      if (call.commitId !== undefined) {
+      if (call.takesCredit) {
         call.credits = partition.credits;
         call.credits.writeCount++;
       }
@@ -272,13 +272,11 @@ export class Dispatcher {
     this.#pool.checkLiveness(now);
     for (const [call, queue] of this.#calls) {
       if (call.signal?.aborted) this.#interrupt(call, queue, abortedReason);
-      else if (queue.isWaitingForCredit && !call.attempt && call.needsCredit && now >= call.overloadDeadline)
-        this.#refuseWaitingCall(call, queue);
+      else if (queue.isWaitingForCredit && this.#isCreditOverdue(call, now)) this.#refuseWaitingCall(call, queue);
       else if (now >= call.deadline) this.#interrupt(call, queue, timeoutReason);
       else this.#checkProgress(call, now);
     }
-    // An attempt that has ended without a response has returned its credit.
-    for (const { credits } of this.routes.partitions) credits.spendCredits(this.#advanceWaitingQueue);
+    for (const { credits } of this.routes.partitions) credits.sweepCredits(this.#advanceWaitingQueue);
     this.#subscriptions.checkRoutesIfDue(now);
     if (this.#calls.size > 0 || this.#pool.hasPendingIo) this.#sweepTimer.schedule(performance.now() + sweepIntervalMs);
     this.#updateSweepTimer();
@@ -289,6 +287,11 @@ export class Dispatcher {
     if (this.#calls.size > 0) return;
     if (this.#subscriptions.waiterCount === 0) this.#sweepTimer.unref();
     else this.#sweepTimer.schedule(performance.now() + subscriptionSweepIntervalMs);
+  }
+
+  #isCreditOverdue(call: Call, now: number): boolean {
+    const isLate = !call.attempt && call.needsCredit && now >= call.overloadDeadline;
+    return isLate && this.routes.findPartition(call.target.hash).credits.isOverloaded;
   }
 
   #refuseWaitingCall(call: Call, queue: CallQueue): void {

@@ -112,3 +112,17 @@
     - wait_for_watch_count: 2
     - set_leader: 1
     - wait_for_results: {}
+
+- name: a silent partition gets no further write, and the waiting calls use their whole timeout
+  steps:
+    - hold_requests: 0
+    - start: {session: "a#", count: 3, timeout_ms: 60000}
+    - wait_for_watch_count: 2
+    - sleep: 500ms
+    - start: {session: "b#", count: 20, timeout_ms: 6000}
+    - wait_for_attempt_count: 4
+    - sleep: 3200ms
+    - expect_traffic: {attempt_count: [4, 4]}
+    - release_requests: 0
+    - wait_for_results: {}
+    - expect_traffic: {attempt_count: [19, 19]}

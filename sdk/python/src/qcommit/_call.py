@@ -105,6 +105,7 @@ class Call:
         "start_time",
         "stream",
         "stream_class",
+        "takes_credit",
         "timeout",
     )
 
@@ -140,6 +141,8 @@ class Call:
         self.timeout = timeout
         self.stream_class = stream_class
         self.is_write = is_write
+        # A large write would keep the small ones waiting for its transfer.
+        self.takes_credit = is_write and stream_class is StreamClass.SMALL
         self.commit_id = commit_id or ""
         self.has_caller_commit_id = commit_id is not None
         self.messages = messages

@@ -9,6 +9,10 @@ from ._errors import is_overload
 from ._queue import CallQueue
 from .v1 import sessions_pb2 as pb
 
+# The sweeps in OVERDUE_DELAY.
+_MAX_SILENT_SWEEP_COUNT = 4
+# Leaves a client of a low rate alone, to which a node that is merely slow often sends nothing.
+_MIN_SILENT_LIMIT = 4
 CREDIT_REFUSAL = pb.Error(
     code=pb.ERROR_CODE_UNAVAILABLE,
     message="the partition's leader is overloaded, and has granted no credit for the request",
@@ -20,8 +24,10 @@ class CreditWindow:
     """Bounds the writes in flight to one partition, once its leader has withheld credit."""
 
     write_count = 0
-    # True from the failure of a waiting call until none waits.
-    has_refused = False
+    # These are true from withheld credit, and from the failure of a waiting call, until a sweep finds unused credit.
+    is_overloaded = has_refused = False
+    # The sweeps since the last response, or since the last one without a write in flight.
+    _silent_sweep_count = 0
     _limit = math.inf
     # True while a waiting queue has its turn.
     _is_spending = False
@@ -36,9 +42,11 @@ class CreditWindow:
         """End the attempt of a write."""
         if response.withholds_credit or (response.HasField("error") and is_overload(response.error)):
             self._limit = max(1, min(self._limit, self.write_count) - 1)
+            self.is_overloaded = True
         else:
             self._limit += 1
         self.write_count -= 1
+        self._silent_sweep_count = 0
 
     def spend_credits(self, advance_queue: Callable[[CallQueue], None]) -> None:
         while self.waiting_queues and self.write_count < self._limit:
@@ -47,12 +55,20 @@ class CreditWindow:
             self._is_spending = True
             advance_queue(queue)
             self._is_spending = False
-        if not self.waiting_queues:
-            self.has_refused = False
+
+    def sweep_credits(self, advance_queue: Callable[[CallQueue], None]) -> None:
+        """Take silence for withheld credit, because a node with too little CPU time cannot even say so."""
+        self._silent_sweep_count = self._silent_sweep_count + 1 if self.write_count else 0
+        if self._silent_sweep_count > _MAX_SILENT_SWEEP_COUNT:
+            self._limit = min(self._limit, max(_MIN_SILENT_LIMIT, self.write_count))
+        # An attempt that has ended without a response has returned its credit.
+        self.spend_credits(advance_queue)
+        if self.write_count < self._limit:
+            self.is_overloaded = self.has_refused = False
 
 
 def needs_credit(call: Call) -> bool:
     """A short read waits too, but takes no credit. A write with an unknown outcome can no longer be refused."""
     if call.is_write:
-        return not call.is_outcome_unknown
+        return call.takes_credit and not call.is_outcome_unknown
     return bool(call.session_id) and not call.get_wait_duration()

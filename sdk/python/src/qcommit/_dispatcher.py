@@ -71,7 +71,7 @@ class Dispatcher:
         key, partition = call.queue_key, self.router.find_partition(call.session_hash)
         if key not in self._queues and partition.leader and not partition.failure_count and partition.credits.is_open():
             self._queues[key], call.is_leader_unconfirmed, call.credits = call, False, partition.credits
-            call.credits.write_count += call.is_write
+            call.credits.write_count += call.takes_credit
             stream = self._pool.get_stream(partition.leader, call.stream_class)
             stream.start_attempt(call, self._handle_response, is_idle)
         else:
@@ -169,7 +169,7 @@ class Dispatcher:
             partition.credits.waiting_queues[queue] = None
             return False
         call.credits = partition.credits
-        call.credits.write_count += call.is_write
+        call.credits.write_count += call.takes_credit
         partition.send_allowance -= 1
         call.attempt_time, call.is_leader_unconfirmed = time.monotonic(), partition.failure_count > 0
         stream.start_attempt(call, self._handle_response)
@@ -194,7 +194,7 @@ class Dispatcher:
 
     def _handle_response(self, call: Call, response: pb.Response) -> None:
         credits = call.credits
-        if call.is_write:
+        if call.takes_credit:
             credits.add_response(response)
         self._apply_response(call, response)
         if credits.waiting_queues:
@@ -268,7 +268,7 @@ class Dispatcher:
     def _abandon_attempt(self, call: Call, queue: CallQueue) -> None:
         is_sent = call.stream.abandon_attempt(call)
         call.is_outcome_unknown |= is_sent and call.is_write
-        call.credits.write_count -= call.is_write
+        call.credits.write_count -= call.takes_credit
         queue.in_flight_count -= 1
 
     def _fail_call(self, call: Call, error: pb.Error) -> None:
@@ -305,7 +305,7 @@ class Dispatcher:
         self._pool.check_liveness(now)
         for call in self._list_calls():
             partition = self.router.find_partition(call.session_hash)
-            if partition.credits.waiting_queues and self._is_credit_overdue(call, partition.credits, now):
+            if partition.credits.is_overloaded and self._is_credit_overdue(call, partition.credits, now):
                 partition.credits.has_refused = True
                 self._fail_call(call, CREDIT_REFUSAL)
             elif now >= call.deadline and call.is_pending:
@@ -319,8 +319,7 @@ class Dispatcher:
                 else:
                     self._move_overdue_calls(partition, now)
         for partition in self.router.partitions:
-            # An attempt that has ended without a response has returned its credit.
-            partition.credits.spend_credits(self._advance_queue)
+            partition.credits.sweep_credits(self._advance_queue)
 
     def _is_credit_overdue(self, call: Call, credits: CreditWindow, now: float) -> bool:
         is_late = not call.attempt_id and now >= call.get_overload_deadline() and call.response is None
