@@ -256,9 +256,7 @@ func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 	}
 	waiter := selectClient[T](now, group).waiting.Front().Value.(*Waiter[T])
 	expiryTime := q.expiries[waiter.heapIndex].time
-	executionTime := min(group.throughput.estimateDuration(group.heldCost),
-		getMaxExecutionTime(waiter.arrivalTime, expiryTime))
-	if now+executionTime >= expiryTime {
+	if now+group.predictFinishTime(expiryTime-waiter.arrivalTime) >= expiryTime {
 		return q.expireWaiter(now, waiter)
 	}
 	group.parent.waiting.MoveToBack(group.element)
@@ -445,6 +443,15 @@ func isQuietClient(client *owner) bool {
 // isNearExpiry reports whether a request has waited for a quarter of its timeout, after which rule 4 may refuse it.
 func isNearExpiry(now, arrivalTime, expiryTime time.Duration) bool {
 	return now+getMaxExecutionTime(arrivalTime, expiryTime) >= expiryTime
+}
+
+// predictFinishTime returns by how much rule 4 advances the expiry of a request of the group o.
+func (o *owner) predictFinishTime(maxWait time.Duration) time.Duration {
+	executionTime := o.throughput.estimateDuration(o.heldCost)
+	if o.throughput.longestWait >= maxWait {
+		return executionTime + maxWait/3 // Some must be refused anyway, so those with least time left are.
+	}
+	return min(executionTime, getMaxExecutionTime(0, maxWait))
 }
 
 // getMaxExecutionTime returns the most by which rule 4 advances expiryTime, which is half of the timeout.

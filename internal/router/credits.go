@@ -113,7 +113,8 @@ func (call *call) getOverloadDeadline() time.Duration {
 // isCreditOverdue reports whether call waits for credit with too little time left for a certain response.
 func (d *dispatcher) isCreditOverdue(call *call, now time.Duration) bool {
 	return call.state == callWaiting && now >= call.getOverloadDeadline() &&
-		call.queue.isWaitingForCredit && call.needsCredit() && d.partitions.findPartition(call.hash).credits.isOverloaded
+		call.queue.isWaitingForCredit && call.needsCredit() &&
+		d.partitions.findPartition(call.hash).credits.isOverloaded
 }
 
 func (d *dispatcher) refuseWaitingCallLocked(call *call) {

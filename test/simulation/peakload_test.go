@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/frontend/routing"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -92,11 +93,17 @@ func (f *fleet) checkSessions() {
 // runAtPeakLoad calls disturb on 5 loaded nodes, and requires that its effects end when it returns.
 // check receives the period of the disturbance, after all calls are complete.
 func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, start, end time.Duration)) {
+	runRoutedAtPeakLoad(t, routing.ModeDirect, disturb, check)
+}
+
+func runRoutedAtPeakLoad(
+	t *testing.T, mode routing.Mode, disturb func(*fleet), check func(f *fleet, start, end time.Duration),
+) {
 	t.Parallel()
 	_, err := runScript(*firstSeed, getLogOutput(), func(sim *simulatedCluster) {
 		sim.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
 		sim.settings.SegmentSize, sim.settings.DiskCacheSize = 1<<20, 16<<20
-		sim.settings.capacityDivisor = fleetScale
+		sim.settings.capacityDivisor, sim.settings.clientRouting = fleetScale, mode
 		sim.network.latency, sim.store.latency = 500*time.Microsecond, 30*time.Millisecond
 		sim.startCluster()
 		for _, m := range sim.machines {
@@ -253,9 +260,21 @@ func TestBurstAtPeakLoadFailsNoCommit(t *testing.T) {
 	}, requireNoFailure)
 }
 
-func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) {
-	runAtPeakLoad(t, func(f *fleet) {
-		f.rate = 3 * fleetRate
+// The cluster completes about 2.6 times fleetRate, and 1.8 times through gateways.
+func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) { checkOverload(t, routing.ModeDirect, 3, 1) }
+
+func TestFourTimesCapacityAtPeakLoadKeepsGoodput(t *testing.T) {
+	checkOverload(t, routing.ModeDirect, 10.4, 0.9*2.6)
+}
+
+func TestOverloadThroughGatewaysAtPeakLoadKeepsGoodput(t *testing.T) {
+	checkOverload(t, routing.ModeGateway, 4, 0.9*1.8)
+}
+
+// checkOverload offers offeredFactor times fleetRate. After the first second, goodputFactor times must succeed.
+func checkOverload(t *testing.T, mode routing.Mode, offeredFactor, goodputFactor float64) {
+	runRoutedAtPeakLoad(t, mode, func(f *fleet) {
+		f.rate = offeredFactor * fleetRate
 		f.sleep(6 * time.Second)
 		f.rate = fleetRate
 	}, func(f *fleet, start, end time.Duration) {
@@ -278,6 +297,10 @@ func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) {
 		t.Log("acknowledgments per second:", acknowledgmentCounts)
 		if slices.Min(acknowledgmentCounts) < fleetRate {
 			f.fail("the acknowledgments per second are %v; expected at least %d", acknowledgmentCounts, fleetRate)
+		}
+		if expected := int(goodputFactor * fleetRate); slices.Min(acknowledgmentCounts[1:]) < expected {
+			f.fail("the acknowledgments per second are %v; expected at least %d after the first",
+				acknowledgmentCounts, expected)
 		}
 	})
 }
