@@ -231,7 +231,9 @@ func TestEvenLoadSplitsOnlyUpToTheIntendedCount(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount, expectedCount int
 		load                     float64
-	}{{3, 6, 300000}, {5, 20, 30000}, {100, 400, 130000}, {1000, 1000, 3000000}, {5, 5, 100}} {
+	}{
+		{3, 6, 300000}, {3, 12, 700000}, {5, 20, 30000}, {100, 400, 130000}, {1000, 1000, 3000000}, {5, 5, 100},
+	} {
 		share := 1 / float64(test.nodeCount)
 		ranges := slices.Repeat([]Range{{Width: share, RequestsPerSecond: share * test.load, CanSplit: true}},
 			test.nodeCount)

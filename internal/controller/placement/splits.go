@@ -12,6 +12,8 @@ const (
 	significantLoadPerNode = 500
 	// A partition with less load, in commits per second, never splits because of it.
 	minimumSplitLoad = 5000
+	// busyLoad takes about half of the event loop of a partition's leader.
+	busyLoad = 100_000
 	// maxShare is the largest part of the load or of the hash space, times the intended partition count,
 	// that a partition holds without splitting.
 	maxShare = 1.5
@@ -62,12 +64,17 @@ func GetPartitionCount(nodeCount int) int {
 
 // PlanSplits returns the indexes of the ranges to split: while there are fewer partitions than intended,
 // and when one holds too much of the hash space or the load. A cluster with a significant load is intended
-// to have GetPartitionCount, and any other one per node. Stored data causes no split, because it enlarges no job.
+// to have GetPartitionCount, and any other one per node. If those would be busy, even a small cluster is intended to
+// have maxPartitionsPerNode, so that a node leads on more of its shards. Stored data causes no split, because it
+// enlarges no job.
 func PlanSplits(ranges []Range, nodeCount int) []int {
 	weights := ComputeWeights(ranges, nodeCount)
 	intendedCount := nodeCount
 	if getTotalLoad(ranges) > float64(significantLoadPerNode*nodeCount) {
 		intendedCount = GetPartitionCount(nodeCount)
+	}
+	if getTotalLoad(ranges) > float64(busyLoad*intendedCount) {
+		intendedCount = max(intendedCount, min(maxPartitionsPerNode*nodeCount, partitionBudget))
 	}
 	var candidates, splits []int
 	splittingCount := 0

@@ -34,6 +34,10 @@ const (
 	subscriptionMemoryDivisor = 4
 	defaultMemoryLimit        = 4 << 30
 
+	// admission.ExecutionCapacity suits a node of up to coresPerCapacity cores. A larger one gets more in proportion,
+	// because its rate is the requests in flight divided by their latency.
+	coresPerCapacity = 4
+
 	// A token's lists scan one partition at a time on each coresPerList cores.
 	coresPerList = 4
 	// clusterListFactor is the number of lists of all partitions that run at once, for each scan that may.
@@ -94,8 +98,9 @@ func NewLimiter(options Options) *Limiter {
 // addHop returns pools under which one token runs listCount lists at once.
 func (l *Limiter) addHop(listCount int) *Hop {
 	divisor := max(1, l.options.Divisor)
+	executionCapacity := admission.ExecutionCapacity * max(l.options.CoreCount, coresPerCapacity) / coresPerCapacity
 	return &Hop{
-		Execution:       l.addPool("requests", admission.ExecutionCapacity/divisor, MaxQueueSize/divisor),
+		Execution:       l.addPool("requests", executionCapacity/divisor, MaxQueueSize/divisor),
 		Lists:           l.addPool("lists", 2*listCount, MaxQueueSize),
 		Calls:           l.addPool("concurrent calls", CallCapacity, 0),
 		UnsentResponses: l.addPool("unsent responses", 128<<20, MaxQueueSize),
