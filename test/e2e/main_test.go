@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -80,6 +81,8 @@ func startCluster(t *testing.T, options devcluster.Options) *fixture {
 	t.Helper()
 	options.Executable, options.Directory = cmp.Or(options.Executable, executable), cmp.Or(options.Directory,
 		t.TempDir())
+	// The count does not depend on the cores, so that the race detector sees several event loops on any machine.
+	options.ShardCount = 1 + int(crc32.ChecksumIEEE([]byte(t.Name()))%4)
 	f := &fixture{t: t, ctx: newTestContext(t)}
 	var err error
 	f.Cluster, err = devcluster.Start(f.ctx, options)

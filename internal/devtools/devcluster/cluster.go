@@ -46,6 +46,8 @@ type Options struct {
 	IsSecure bool
 	// These arguments are appended to the commands.
 	NodeArguments, StoreArguments, InitArguments []string
+	// ShardCount, unless 0, replaces the default of the nodes. Releases without shards ignore it.
+	ShardCount int
 	// NodeCPUs are assigned to the nodes in rotation. Empty lists pin nothing.
 	NodeCPUs  [][]int
 	StoreCPUs []int
@@ -75,6 +77,9 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	// A local cluster has no load balancer that must notice a shutdown, and is often in a temporary directory.
 	defaults := []string{"QCOMMIT_SHUTDOWN_DELAY=0", "QCOMMIT_ALLOW_TMPFS=true"}
+	if options.ShardCount != 0 {
+		defaults = append(defaults, fmt.Sprint("QCOMMIT_SHARDS=", options.ShardCount))
+	}
 	cluster := &Cluster{options: options, environment: append(defaults, os.Environ()...)}
 	if err := cluster.prepareLayout(); err != nil {
 		cluster.ports.ReleaseAll()
