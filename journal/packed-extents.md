@@ -43,7 +43,8 @@ So a delta takes its compressed content plus 4.4 bytes. That is 0.44 for content
 - **A merge forfeits the credit of the bytes that it saves.** A flush earns 2.9 times its size, but it is a third larger than what stays.
 - **Larger commits keep their payloads,** also inside a packed extent, and an extent with few small commits stays plain. Ordinary sessions therefore cost
   no compression in the background, and the Go SDK still receives their payloads as they were committed. At first a quarter of the bytes was enough. With 600,000 sessions
-  of `fleet`, whose extents are short, that held by chance and cost 2.4 us per commit. Three quarters of the commits must now be small too.
+  of `fleet`, whose extents are short, that held by chance and cost 2.4 us per commit. Three quarters of the commits must now be small too, which
+  still cost 1.6 us. A small commit therefore has at most 512 bytes instead of 2 KiB.
 - **The writer appends plain commits and packs them in place** when the extent ends. Extents, objects and segments end as before, and every reader gets the new layout
   from `DecodeExtent`.
 - **The disk cache stays plain.** Three replicas would each pay for the compression, and every tail read for the decompression.

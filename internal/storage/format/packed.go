@@ -27,14 +27,14 @@ import (
 const packedMarker = 0
 
 const (
-	// A commit is small if it has less than maxSmallCommitSize bytes, and at most maxSmallMessageSize per message.
+	// MaxSmallCommitSize and maxSmallMessageSize bound a small commit and the mean of its messages.
 	// Compressing larger ones again would cost much time, because they hold most bytes of ordinary sessions.
-	maxSmallCommitSize  = 2048
+	MaxSmallCommitSize  = 512
 	maxSmallMessageSize = 256
-	// An extent is packed if it has minSmallCommitCount small commits, and smallCountFactor for each other one, and
-	// they take at least 1/minSmallShareDivisor of it.
+	// MinSmallCommitCount small commits, and smallCountFactor for each other one, let an extent be packed if they take
+	// at least 1/minSmallShareDivisor of it.
+	MinSmallCommitCount  = 4
 	smallCountFactor     = 3
-	minSmallCommitCount  = 4
 	minSmallShareDivisor = 4
 	// maxPackedContentSize bounds the memory for the small messages of one extent.
 	maxPackedContentSize  = 1 << 20
@@ -81,7 +81,7 @@ func predictTime(versionDifference, slope uint64) uint64 {
 
 func isSmallCommit(commit Commit) bool {
 	size, err := payload.GetDecodedSize(commit.Payload)
-	return err == nil && size < maxSmallCommitSize && size <= maxSmallMessageSize*int(commit.MessageCount) &&
+	return err == nil && size <= MaxSmallCommitSize && size <= maxSmallMessageSize*int(commit.MessageCount) &&
 		payload.GetMessageCount(commit.Payload) == int(commit.MessageCount)
 }
 
@@ -114,7 +114,7 @@ func (p *packer) readPlainCommits(plain []byte) bool {
 		}
 		p.commits = append(p.commits, commit)
 	}
-	return smallCount >= max(minSmallCommitCount, smallCountFactor*(len(p.commits)-smallCount)) &&
+	return smallCount >= max(MinSmallCommitCount, smallCountFactor*(len(p.commits)-smallCount)) &&
 		minSmallShareDivisor*smallSize >= len(plain)
 }
 

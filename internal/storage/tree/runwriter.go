@@ -96,7 +96,9 @@ type runWriter struct {
 	sessionHash  keyspace.SessionHash
 	extents      []format.Extent
 	isExtentOpen bool
-	key, value   []byte
+	// smallCommitCount is an upper bound for the open extent. It spares most ordinary extents a second parse.
+	smallCommitCount int
+	key, value       []byte
 	// segmentExtentCount is the number of the last extents that form the open segment.
 	segmentExtentCount int
 
@@ -214,7 +216,7 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 		if w.getSegmentSize() >= layout.SegmentSize {
 			w.finishSegment()
 		}
-		w.isExtentOpen = true
+		w.isExtentOpen, w.smallCommitCount = true, 0
 		w.segmentExtentCount++
 		w.extents = append(w.extents, format.Extent{
 			ObjectIndex: w.objectIndex, Offset: int64(len(w.object)), FirstIndex: commit.FirstIndex,
@@ -222,6 +224,9 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 	}
 	extent := &w.extents[len(w.extents)-1]
 	extent.NextIndex, extent.DecodedSize = commit.GetNextIndex(), extent.DecodedSize+int64(decodedSize)
+	if decodedSize <= format.MaxSmallCommitSize {
+		w.smallCommitCount++
+	}
 	w.object = format.AppendCommit(w.object, commit)
 	w.pacer.CountBytes(size)
 	return nil
@@ -230,7 +235,7 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 func (w *runWriter) finishExtent() {
 	if w.isExtentOpen {
 		extent := &w.extents[len(w.extents)-1]
-		if plainSize := len(w.object); w.packsExtents {
+		if plainSize := len(w.object); w.packsExtents && w.smallCommitCount >= format.MinSmallCommitCount {
 			w.object = format.PackExtent(w.object, extent.Offset, w.packingLevel)
 			w.hasPackedExtent = w.hasPackedExtent || len(w.object) < plainSize
 		}
