@@ -160,6 +160,16 @@ func (c *Cache) Evict(keys []string) {
 	}
 }
 
+// IsCachedNow is IsCached, but returns false instead of waiting while the cache is in use.
+func (c *Cache) IsCachedNow(requested Range) bool {
+	if !c.mutex.TryLock() {
+		return false
+	}
+	defer c.mutex.Unlock()
+	_, isCached := c.findCoveringExtentsLocked(requested)
+	return isCached
+}
+
 // ReadFromMemory returns copies of the ranges if all are in memory and the cache is not in use. It does no I/O.
 func (c *Cache) ReadFromMemory(ranges []Range) (contents [][]byte, isInMemory bool) {
 	// An insertion can hold the mutex during page faults.

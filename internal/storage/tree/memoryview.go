@@ -23,6 +23,15 @@ func (t *Tree) GetMemoryView() *Tree {
 	return view
 }
 
+// checkMemory fails unless the first of extents is in the memory cache.
+func (t *Tree) checkMemory(extents []RunExtent) error {
+	ranges, err := t.getRanges(extents[:1])
+	if err == nil && !t.store.options.Cache.IsCachedNow(ranges[0]) {
+		return errNotInMemory
+	}
+	return err
+}
+
 // readFromMemory returns the commits of page, a prefix of extents, if extents are small and page is in memory.
 func (r *sessionReader) readFromMemory(page, extents []RunExtent) ([]format.Commit, error) {
 	var decodedSize int64

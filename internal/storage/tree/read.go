@@ -73,7 +73,11 @@ func (t *Tree) findExtents(sessionID string, low, high uint64) (head format.Head
 			head, err = format.DecodeHead(value)
 		}
 		err = cmp.Or(err, resolver.addEntry(runIndex, t.runs[runIndex].Run, value))
-		return resolver.high > low, err
+		needsMore = resolver.high > low
+		if count := len(resolver.extents); needsMore && err == nil && t.isMemoryView && count > 0 {
+			err = t.checkMemory(resolver.extents[count-1:]) // A failure saves the lookups in the older runs.
+		}
+		return needsMore, err
 	})
 	if err == nil && resolver.high > low {
 		err = fmt.Errorf("%w: the index has no extent for messages %d to %d", format.ErrCorrupt, low, resolver.high)
