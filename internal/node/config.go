@@ -107,6 +107,8 @@ const (
 	// maxExtraFilterCacheSize suffices for a node that leads 100 million sessions, or 100,000 commits/s with the
 	// callers' own commit IDs.
 	maxExtraFilterCacheSize = 320 << 20
+	// minSpareSizeForLargeBatches leaves the batches of two merges beside the indexes.
+	minSpareSizeForLargeBatches = 1 << 30
 )
 
 // GetDefaultSettings returns the settings for production.

@@ -169,7 +169,8 @@ func (n *Node) open() (err error) {
 		MayPackExtents: func() bool { return n.formats.IsActive(clusterformat.PackedExtents) },
 		Layout:         c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7,
-		FilterCacheSize: c.getFilterCacheSize(), Logger: c.Logger, Registerer: c.Registerer,
+		FilterCacheSize: c.getFilterCacheSize(), UsesLargeBatches: c.SpareMemorySize >= minSpareSizeForLargeBatches,
+		Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err != nil {
 		return err

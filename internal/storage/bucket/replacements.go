@@ -86,7 +86,7 @@ func FindDamagedReplacements(
 	if err != nil {
 		return nil, err
 	}
-	loader := tree.NewLoader(runtime, store, 0)
+	loader := tree.NewBackgroundLoader(runtime, store, 0)
 	for runIndex, keys := range keysByRun {
 		if len(keys) > 0 && err == nil {
 			sessions := tree.NewSessionIterator([]tree.RunReader{readers[runIndex]}, keyspace.GetRange(manifest), "")

@@ -18,18 +18,23 @@ const (
 	// A loader fetches when it has queued loadBatchSize bytes or loadBatchLength steps.
 	loadBatchSize   = 16 << 20
 	loadBatchLength = 1 << 16
-	loadBufferSize  = loadBatchSize + maxLoadSize
 	// A batch is fetched with up to loadCount parallel GETs of maxLoadSize.
 	maxLoadSize = 2 << 20
 	loadCount   = 16
+	// Background work prefers fewer GETs to parallel ones. A merge needs one per input run and batch, so a node with
+	// spare memory gives it larger batches. Only the used part of a buffer is resident.
+	maxBackgroundLoadSize = 8 << 20
+	largeLoadBatchSize    = 64 << 20
+	loadBufferSize        = largeLoadBatchSize + maxBackgroundLoadSize
 )
 
 // Loader runs a sequence of steps, some of which need an extent. It fetches the extents of many
 // steps with few parallel range GETs, and then runs the steps in order.
 type Loader struct {
-	runtime       sched.Runtime
-	store         objstore.Store
-	prefetchCount int
+	runtime                sched.Runtime
+	store                  objstore.Store
+	prefetchCount          int
+	batchSize, maxLoadSize int64
 	// reusesMemory means that the bytes of an extent are valid only during its step.
 	reusesMemory bool
 	// queued is nil or the batch that receives steps.
@@ -61,9 +66,9 @@ func (b *loadBatch) release() {
 	loadBatches.Release(b)
 }
 
-// allocateBytes returns nil if the buffer is full.
-func (b *loadBatch) allocateBytes(size int64) []byte {
-	if b.usedSize+size > loadBufferSize {
+// allocateBytes returns nil if the buffer would exceed maxSize.
+func (b *loadBatch) allocateBytes(size, maxSize int64) []byte {
+	if b.usedSize+size > maxSize {
 		return nil
 	}
 	if b.buffer == nil {
@@ -99,7 +104,17 @@ type ExtentFunc func(data []byte, damage error) error
 // NewLoader returns a Loader that fetches prefetchCount batches while it runs the steps of another.
 // After an error it must not be used again.
 func NewLoader(runtime sched.Runtime, store objstore.Store, prefetchCount int) *Loader {
-	return &Loader{runtime: runtime, store: store, prefetchCount: prefetchCount}
+	return &Loader{
+		runtime: runtime, store: store, prefetchCount: prefetchCount,
+		batchSize: loadBatchSize, maxLoadSize: maxLoadSize,
+	}
+}
+
+// NewBackgroundLoader is NewLoader with fewer GETs and no garbage. An extent's bytes last for its step.
+func NewBackgroundLoader(runtime sched.Runtime, store objstore.Store, prefetchCount int) *Loader {
+	l := NewLoader(runtime, store, prefetchCount)
+	l.reusesMemory, l.maxLoadSize = true, maxBackgroundLoadSize
+	return l
 }
 
 func (l *Loader) queueStep(step loadStep) {
@@ -127,7 +142,7 @@ func (l *Loader) AddExtent(key string, extent format.Extent, run ExtentFunc) {
 
 // RunIfFull starts to fetch the queued steps if they fill a batch, and runs earlier batches.
 func (l *Loader) RunIfFull(ctx context.Context) error {
-	if l.queued == nil || l.queued.size < loadBatchSize && len(l.queued.steps) < loadBatchLength {
+	if l.queued == nil || l.queued.size < l.batchSize && len(l.queued.steps) < loadBatchLength {
 		return nil
 	}
 	return l.runBatches(ctx, l.prefetchCount)
@@ -175,7 +190,7 @@ func (l *Loader) fetchExtents(ctx context.Context, batch *loadBatch) error {
 		return batch.steps[index].extent
 	}
 	fetches := sched.NewGroup(l.runtime, loadCount)
-	for covering, indexes := range cache.CoalesceRanges(batch.extentIndexes, getRange, maxLoadSize) {
+	for covering, indexes := range cache.CoalesceRanges(batch.extentIndexes, getRange, l.maxLoadSize) {
 		if fetches.Err() != nil {
 			break
 		}
@@ -186,7 +201,7 @@ func (l *Loader) fetchExtents(ctx context.Context, batch *loadBatch) error {
 		isSparse := 2*neededSize < covering.Length
 		fetchCtx := ctx
 		if l.reusesMemory && !isSparse {
-			fetchCtx = objstore.WithBuffer(ctx, batch.allocateBytes(covering.Length))
+			fetchCtx = objstore.WithBuffer(ctx, batch.allocateBytes(covering.Length, l.batchSize+l.maxLoadSize))
 		}
 		fetches.Go(func() error { return l.fetchRange(fetchCtx, covering, batch, indexes, isSparse) })
 		pacer.CountBytes(int(neededSize))

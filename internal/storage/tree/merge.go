@@ -118,11 +118,13 @@ type merger struct {
 // MergeRuns uploads one run that replaces the input runs, and returns the edit that installs it.
 func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
 	store := DetectUnreadableObjects(s.options.Store, input.Manifest)
-	m := &merger{MergeInput: input, loader: NewLoader(s.options.Runtime, store, 1)}
+	m := &merger{MergeInput: input, loader: NewBackgroundLoader(s.options.Runtime, store, 1)}
 	m.damaged = map[format.ObjectID]*damagedObject{}
 	m.damageLimit = input.getDamageLimit()
 	m.keepStep, m.sessionStep, m.copyStep = m.keepNextExtent, m.finishNextSession, m.copyNextExtent
-	m.loader.reusesMemory = true
+	if s.options.UsesLargeBatches {
+		m.loader.batchSize = largeLoadBatchSize
+	}
 	defer m.loader.releaseBatches()
 	options := writerOptions{
 		maxUploadCount: mergeUploadCount, encrypts: input.Encrypts,

@@ -55,8 +55,10 @@ type Options struct {
 	IndexCacheSize int64
 	// FilterCacheSize bounds the whole Bloom filters in memory. The others are read through the index pages.
 	FilterCacheSize int64
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// UsesLargeBatches lets each merge take 96 MiB more memory, for a quarter of the GETs.
+	UsesLargeBatches bool
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 	// ReadFromPeers, unless nil, supplies the index files that are damaged in the bucket.
 	ReadFromPeers PeerReadFunc
 	Layout        Layout
