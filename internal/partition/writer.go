@@ -227,13 +227,13 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	}
 	w.proposals = slices.Delete(w.proposals, 0, 1)
 	w.proposedBytes -= completed.size
+	w.evaluator.RemoveAppliedWrites(len(completed.writes))
 	responses := make([]session.ResponseStorage, len(completed.writes))
 	times := backend.WriteTimes{
 		Proposed: completed.proposedAt, Synced: completed.syncedAt,
 		Committed: w.shard.host.Now(), Applied: w.node.Runtime.Elapsed(),
 	}
 	for offset, write := range completed.writes {
-		w.evaluator.RemoveAppliedWrite(write.Request, write.outcome.Version)
 		bufferedSize -= getAdmissionSize(write.Write)
 		response := w.evaluator.FillResponse(&responses[offset], write.Request, write.outcome)
 		times.Submitted = write.arrivedAt

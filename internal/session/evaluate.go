@@ -59,10 +59,8 @@ func NewEvaluator(state CommittedState, lastVersion uint64) *Evaluator {
 // AddProposedWrite makes the record that EvaluateWrite has filled visible to later evaluations.
 func (e *Evaluator) AddProposedWrite(write Request, r *Record) { e.overlay.addWrite(write, r) }
 
-// RemoveAppliedWrite takes a proposed write once the committed state has its record, which has version.
-func (e *Evaluator) RemoveAppliedWrite(write Request, version uint64) {
-	e.overlay.removeWrite(write, version)
-}
+// RemoveAppliedWrites takes the count oldest proposed writes once the committed state has their records.
+func (e *Evaluator) RemoveAppliedWrites(count int) { e.overlay.removeOldestWrites(count) }
 
 // EvaluationResult says why a write changes nothing. The zero value accepts it; otherwise exactly one field is set.
 type EvaluationResult struct {
@@ -97,7 +95,7 @@ func (e *Evaluator) EvaluateWrite(
 			return result
 		}
 	}
-	head, isProposed := e.overlay.heads[write.Key]
+	head, isProposed := e.overlay.findHead(write.Key)
 	if !isProposed {
 		var err error
 		head, err = e.state.GetHead(write.SessionID, write.Key)
@@ -165,7 +163,7 @@ func (e *Evaluator) checkCommitID(write Request, now int64) EvaluationResult {
 }
 
 func (e *Evaluator) findDedupRecord(write Request) (format.DedupRecord, bool, error) {
-	if earlier, ok := e.overlay.dedupRecords[write.DedupKey]; ok {
+	if earlier, ok := e.overlay.findDedupRecord(write.DedupKey); ok {
 		return earlier, true, nil
 	}
 	for _, table := range e.state.GetMemtables() {

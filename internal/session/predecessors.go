@@ -20,7 +20,7 @@ func (e *Evaluator) hasAcceptedPredecessors(write Request) bool {
 }
 
 func (e *Evaluator) hasUnflushedWrite(key Key, write backend.Predecessor) bool {
-	if _, isProposed := e.overlay.dedupRecords[write.DedupKey]; isProposed {
+	if _, isProposed := e.overlay.findDedupRecord(write.DedupKey); isProposed {
 		return true
 	}
 	for _, table := range slices.Backward(e.state.GetMemtables()) {
