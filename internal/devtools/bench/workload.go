@@ -122,6 +122,15 @@ var workloads = map[string]workload{
 		messageCount: logNormal{1, 15, 0}, messageSize: logNormal{minMessageSize, 4000, 0},
 		replacementShare: 1.0 / 250, fullReadShare: 0.1, isSerial: true,
 	},
+	// hot-session and read-storm do so with a flood of small requests to one session.
+	"hot-session": {
+		defaultRate: 150_000, defaultSessionCount: 1, defaultClientCount: 1,
+		messageCount: logNormal{1, 1, 0}, messageSize: logNormal{minMessageSize, 100, 0},
+	},
+	"read-storm": {
+		defaultRate: 100, defaultSessionCount: 1, defaultClientCount: 4, tailReadShare: 1500,
+		messageCount: logNormal{1, 1, 0}, messageSize: logNormal{minMessageSize, 100, 0},
+	},
 	// The session count of resume is that of the stored sessions.
 	"resume": {
 		defaultRate: 2000, defaultSessionCount: 200_000,
