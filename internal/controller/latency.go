@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/controller/balancer"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -34,13 +35,15 @@ func (l *leader) updateSlowNodes(draft *clustermap.Draft, now time.Duration) {
 	}
 	l.nextComparison = now + comparisonInterval
 	var nodes []slownodes.Node
-	for _, record := range draft.Nodes {
+	loads := l.measureLoads(draft)
+	for index, record := range draft.Nodes {
 		if !clustermap.OccupiesAddress(record) {
 			continue
 		}
 		nodes = append(nodes, slownodes.Node{
 			ID: record.Id, Zone: record.Zone, SlowReason: record.SlowReason,
 			Latency: l.observations.reports[record.Id].GetLatency(),
+			Load:    loads[index], Utilization: l.observations.reports[record.Id].GetUtilization(),
 		})
 	}
 	l.slowNodes.UpdateNodes(nodes, now)
@@ -49,4 +52,14 @@ func (l *leader) updateSlowNodes(draft *clustermap.Draft, now time.Duration) {
 			draft.EditNode(record).SlowReason = node.SlowReason
 		}
 	}
+}
+
+// measureLoads returns the load of each node of draft by the latest rates. The smoothed ones follow too late.
+func (l *leader) measureLoads(draft *clustermap.Draft) []float64 {
+	_, partitions := draft.GetBalancerInput(l.observations)
+	for index, group := range draft.GetPartitions() {
+		report := l.observations.GetLeaderReport(group)
+		partitions[index].Weight = report.GetUsage().GetCommitsPerS() + report.GetReadsPerS()
+	}
+	return balancer.GetLoads(len(draft.Nodes), partitions)
 }

@@ -54,11 +54,12 @@ func (c *comparison) addStatistic(m measure, statistic string, value, typical, l
 
 func compareNodes(nodes []Node) []comparison {
 	comparisons := make([]comparison, len(nodes))
+	isHot := findHotNodes(nodes)
 	for _, m := range measures {
 		medians, p90s := getTypicalValues(nodes, m.getMedian), getTypicalValues(nodes, m.getP90)
 		for index, node := range nodes {
 			median, p90 := medians[node.Zone], p90s[node.Zone]
-			if median == 0 {
+			if median == 0 || isHot[index] {
 				continue
 			}
 			// A median below the typical p90 hardly affects the tail.
@@ -68,6 +69,29 @@ func compareNodes(nodes []Node) []comparison {
 		}
 	}
 	return comparisons
+}
+
+// A hot node has hotLoadFactor times the median load, which raises its utilization by hotUtilizationMargin.
+const hotLoadFactor, hotUtilizationMargin = 2, 0.1
+
+// findHotNodes returns which nodes have latencies that their load explains, as that of a hot session's leader. The next
+// leader would have the same. Package balancer moves their other partitions.
+func findHotNodes(nodes []Node) (isHot []bool) {
+	var loads, utilizations []float64
+	for _, node := range nodes {
+		if node.Latency != nil {
+			loads, utilizations = append(loads, node.Load), append(utilizations, node.Utilization)
+		}
+	}
+	isHot = make([]bool, len(nodes))
+	if len(loads) == 0 {
+		return isHot
+	}
+	maxLoad, maxUtilization := hotLoadFactor*getLowerMedian(loads), getLowerMedian(utilizations)+hotUtilizationMargin
+	for index, node := range nodes {
+		isHot[index] = node.Load > maxLoad && node.Utilization > maxUtilization
+	}
+	return isHot
 }
 
 // getTypicalValues returns, by zone, the median of the nodes that are not slow, or that of the zone if it is

@@ -31,6 +31,8 @@ type Node struct {
 	Zone string
 	// Latency is nil if the node has not reported any.
 	Latency *controllerpb.NodeLatency
+	// Load is proportional to the work that the node's requests and replicas cause. Utilization is that of its CPUs.
+	Load, Utilization float64
 	// SlowReason is empty unless the node is slow.
 	SlowReason string
 }

@@ -114,3 +114,23 @@ func TestBackoffOfOneNodeDoesNotHideAnother(t *testing.T) {
 		t.Fatalf("the slow nodes are %v, expected node 1", slow)
 	}
 }
+
+func TestLoadExplainsLatencyOnlyIfItRaisesUtilization(t *testing.T) {
+	for name, test := range map[string]struct {
+		load, utilization float64
+		expected          []int
+	}{
+		"hot session":           {400_000, 0.7, nil},
+		"only leader, but idle": {400_000, 0.32, []int{0}},
+		"less CPU":              {110_000, 0.7, []int{0}},
+	} {
+		c := newCluster("aaa")
+		for index := range c.nodes {
+			c.nodes[index].Load, c.nodes[index].Utilization = 100_000, 0.3
+		}
+		c.nodes[0].Load, c.nodes[0].Utilization = test.load, test.utilization
+		if actual := c.reportRoundTrips(time.Minute, 8, 1, 1); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the slow nodes are %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
