@@ -5,6 +5,8 @@ import "context"
 const (
 	// PageSize is the decoded size at which a read page ends, after a whole commit.
 	PageSize = 4 << 20
+	// MessageOverhead counts toward PageSize, so that empty messages fill a page too.
+	MessageOverhead = 32
 	// estimateMargin allows for the difference between the stored size of commits and their size in a page.
 	estimateMargin = 256 << 10
 )

@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	pageSize = backend.PageSize
-	// messageOverhead counts toward pageSize, so that empty messages fill a page too.
-	messageOverhead = 32
+	pageSize        = backend.PageSize
+	messageOverhead = backend.MessageOverhead
 	// minEncodedCommitSize is the mean commit size below which payloads cost more than plain messages.
 	minEncodedCommitSize = 128
 	// maxReadAttempts bounds the restarts of a read whose snapshot was released or collected.

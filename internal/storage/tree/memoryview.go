@@ -36,7 +36,7 @@ func (t *Tree) checkMemory(extents []RunExtent) error {
 func (r *sessionReader) readFromMemory(page, extents []RunExtent) ([]format.Commit, error) {
 	var decodedSize int64
 	for _, extent := range extents {
-		decodedSize += extent.DecodedSize
+		decodedSize += getPageShare(extent)
 	}
 	if decodedSize > MaxMemoryReadSize {
 		return nil, errNotInMemory

@@ -48,7 +48,7 @@ func (t *Tree) ReadCommits(
 	page := selectPage(extents, sizeLimit)
 	var size, requestedSize int64
 	for _, extent := range page {
-		size += max(extent.Length, extent.DecodedSize)
+		size += max(extent.Length, getPageShare(extent))
 		if !extent.HasRemovedMessages { // That is also set for an extent that reaches beyond [low, high).
 			requestedSize += extent.DecodedSize
 		}
@@ -85,11 +85,17 @@ func (t *Tree) findExtents(sessionID string, low, high uint64) (head format.Head
 	return head, resolver.finish(), err
 }
 
+// getPageShare returns the part of a page that the messages of extent fill. Neither the length nor the decoded size of
+// a packed extent bounds the number of its commits, each of which takes memory and time.
+func getPageShare(extent RunExtent) int64 {
+	return extent.DecodedSize + backend.MessageOverhead*int64(extent.NextIndex-extent.FirstIndex)
+}
+
 // selectPage returns the first extents, up to the one that reaches a decoded size of sizeLimit.
 func selectPage(extents []RunExtent, sizeLimit int) []RunExtent {
 	var decodedSize int64
 	for index, extent := range extents {
-		decodedSize += extent.DecodedSize
+		decodedSize += getPageShare(extent)
 		if decodedSize >= int64(sizeLimit) || index+1 == maxPageExtentCount {
 			return extents[:index+1]
 		}
