@@ -79,7 +79,7 @@ type restoreSessionsFlags struct {
 	clientFlags
 	outageFlags
 	repositoryURL, backupID, sessionID, prefix, addedPrefix string
-	omitsLease, allowsTrimmed                               bool
+	omitsLease, allowsTrimmed, mergesCommits                bool
 }
 
 func newBackupRestoreSessionsCommand() *cobra.Command {
@@ -87,8 +87,8 @@ func newBackupRestoreSessionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore-sessions --from URL --backup ID {--session ID | --prefix PREFIX}",
 		Short: "Write sessions of a backup to a running cluster",
-		Long: `Write sessions of a backup to a running cluster. Messages and their indexes are kept, but versions and
-commit times are new. Repeating the command resumes it.
+		Long: `Write sessions of a backup to a running cluster. Messages, indexes, commit times, metadata, closing and
+TTLs are kept, but versions are new. Repeating the command resumes it.
 
 No stored message is removed or replaced. A session whose messages differ from the backup is reported:
 delete it first, or restore it under another ID with --add-prefix. The same two ways undo a trim.`,
@@ -101,6 +101,7 @@ delete it first, or restore it under another ID with --add-prefix. The same two 
 	registerBackupID(command, &flags.backupID)
 	registerLeaseFlag(command, &flags.omitsLease)
 	registerTrimmedFlag(command, &flags.allowsTrimmed)
+	registerMergeFlag(command, &flags.mergesCommits)
 	command.Flags().StringVar(&flags.repositoryURL, "from", "", repositoryUsage)
 	command.Flags().StringVar(&flags.sessionID, "session", "", "restore the session with this `ID`")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "restore the sessions whose ID starts with this")
@@ -173,7 +174,7 @@ func (f *restoreSessionsFlags) copySessions(
 	source := importer.Source{Name: "backup", Open: func() (io.ReadCloser, error) { return reader, nil }}
 	err := importer.Import(ctx, cluster, []importer.Source{source}, importer.Options{
 		Format: importer.FormatExport, Prefix: f.addedPrefix, Parallelism: restoreParallelism, Progress: progress,
-		AllowsTrimmed: f.allowsTrimmed,
+		AllowsTrimmed: f.allowsTrimmed, MergesCommits: f.mergesCommits,
 		ReportError:   func(err error) { fmt.Fprintln(errorOutput, err) },
 		ReportWarning: func(warning string) { fmt.Fprintln(errorOutput, warning) },
 	})

@@ -68,6 +68,7 @@ Repeating an import resumes it: stored messages are compared with the input, and
 	flagSet.BoolVar(&options.ContinuesSessions, "continue-sessions", false,
 		"for the output of extract: append to sessions that have no message in common with the input")
 	registerTrimmedFlag(command, &options.AllowsTrimmed)
+	registerMergeFlag(command, &options.MergesCommits)
 	flagSet.BoolVar(&flags.isDryRun, "dry-run", false, "print the sessions that would change, and store nothing")
 	flagSet.IntVar(&options.Parallelism, "parallelism", 1024, "number of sessions written concurrently")
 	command.MarkFlagsMutuallyExclusive("session", "session-field")
@@ -186,4 +187,9 @@ func checkImportIsComplete(progress *importer.Progress) error {
 		return fmt.Errorf("the sessions lack the %d skipped records", progress.SkippedRecordCount.Load())
 	}
 	return nil
+}
+
+func registerMergeFlag(command *cobra.Command, mergesCommits *bool) {
+	command.Flags().BoolVar(mergesCommits, "merge-commits", false,
+		"store exported commits together and with new times, which is faster for sessions with thousands")
 }

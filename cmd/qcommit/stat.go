@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,10 @@ func newStatCommand() *cobra.Command {
 					addNonzeroField(result, line, "ttl_ms", head.TtlMs) +
 					addNonzeroField(result, line, "writer_epoch", head.WriterEpoch) +
 					addNonzeroField(result, line, "sequence", head.Sequence)
+				if head.SizeBytes != nil {
+					result["size_bytes"] = *head.SizeBytes
+					lines += fmt.Sprintf(line, "size_bytes", *head.SizeBytes)
+				}
 				return flags.printResult(command, result,
 					"version      %d\nfirst_index  %d\nnext_index   %d\nupdate_time  %s\nflushed      %t%s%s",
 					head.Version, head.FirstIndex, head.NextIndex, updateTime, head.Flushed, lines,

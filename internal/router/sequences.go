@@ -34,6 +34,6 @@ func (call *call) explainUnknownOperation(details *pb.Error) *pb.Error {
 	if !call.isWrite() || !strings.HasPrefix(details.Message, "the Request has 0 operations") {
 		return details
 	}
-	return backend.NewInvalidArgumentError("the node at %s is too old for writers, close and ttl_ms; "+
-		"upgrade every node, and run qcommit upgrade finalize", call.attempt.stream.address)
+	return backend.NewInvalidArgumentError("the node at %s is too old for the options of this request; %s",
+		call.attempt.stream.address, backend.FinalizationAdvice)
 }

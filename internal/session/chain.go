@@ -25,7 +25,7 @@ type LiveCommit struct {
 func (c LiveCommit) WithPayload(payload []byte) format.Commit {
 	return format.Commit{
 		Version: c.Head.Version, FirstIndex: c.FirstIndex, MessageCount: uint32(c.NextIndex - c.FirstIndex),
-		CommitTime: c.Head.UpdateTime, Payload: payload,
+		CommitTime: c.CommitTime, Payload: payload,
 	}
 }
 

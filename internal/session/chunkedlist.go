@@ -1,7 +1,7 @@
 package session
 
 // chunkLength keeps a chunk of records within the allocator's small size classes.
-const chunkLength = 256
+const chunkLength = 128
 
 // chunkedList is an append-only list that never moves its elements, so growth causes no large allocation on
 // the event loop. A copy of the list stays valid while the original grows.

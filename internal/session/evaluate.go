@@ -107,7 +107,7 @@ func (e *Evaluator) EvaluateWrite(
 		return EvaluationResult{Refusal: err}
 	}
 	extensions := format.DecodeCurrentExtensions(head, e.state.GetHistoryVersion())
-	if result := e.checkExtensions(write, head, &extensions, now); !result.IsAccepted() {
+	if result := e.checkExtensions(write, head, &extensions); !result.IsAccepted() {
 		return result
 	}
 	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, commitTime, &r.Result); err != nil {

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"time"
 	"unsafe"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -14,7 +13,7 @@ const extensionBlockSize = 4 << 10
 
 // errNotFinalized is not UNAVAILABLE, which SDKs would retry until their timeout.
 var errNotFinalized = backend.NewInvalidArgumentError(
-	"this request needs the cluster's format version 5; upgrade every node, and run qcommit upgrade finalize")
+	"this request needs the cluster's format version 5; %s", backend.FinalizationAdvice)
 
 // mayWriteExtensions also accepts the evidence of head, because a new leader can learn of the finalization later
 // than its predecessor.
@@ -22,25 +21,15 @@ func (e *Evaluator) mayWriteExtensions(head format.Head) bool {
 	return head.Extensions != "" || e.state.AreExtensionsEnabled()
 }
 
-// checkExtensions accepts write unless the writer of its session, or its closing, decides the result. values are those
-// of head. docs/writers.md promises the order of the checks.
-func (e *Evaluator) checkExtensions(
-	write Request, head format.Head, values *format.ExtensionValues, now int64,
-) EvaluationResult {
-	options := &write.Extensions
-	switch {
-	case options.HasAny() && !e.mayWriteExtensions(head):
+func (e *Evaluator) checkExtensions(write Request, head format.Head, values *format.ExtensionValues) EvaluationResult {
+	if write.Extensions.HasAny() && !e.mayWriteExtensions(head) {
 		return EvaluationResult{Refusal: errNotFinalized}
-	case options.OriginalTime > now+maxClockSkew.Microseconds():
-		return EvaluationResult{Refusal: backend.NewInvalidArgumentError("original_time is %s, more than %s after %s",
-			time.UnixMicro(options.OriginalTime).UTC().Format(time.RFC3339), maxClockSkew,
-			backend.FormatClusterTime(now))}
 	}
 	return CheckWriter(write.Write, head, values)
 }
 
 // CheckWriter accepts write unless it is fenced, a duplicate, out of sequence, or an append to a closed session. values
-// are those of head.
+// are those of head. docs/writers.md promises the order of the checks.
 func CheckWriter(write *backend.Write, head format.Head, values *format.ExtensionValues) EvaluationResult {
 	var err *pb.Error
 	switch options := &write.Extensions; {
@@ -48,8 +37,8 @@ func CheckWriter(write *backend.Write, head format.Head, values *format.Extensio
 		err = newFencedError(write, head, values)
 	case options.Sequence != 0 && options.Sequence <= values.Sequence:
 		return EvaluationResult{Response: &pb.Response{Id: write.RequestID, Commit: &pb.CommitResponse{
-			Version: head.Version, FirstIndex: head.NextIndex, NextIndex: head.NextIndex, CommitTime: head.UpdateTime,
-			Duplicate: true,
+			Version: head.Version, FirstIndex: head.NextIndex, NextIndex: head.NextIndex,
+			CommitTime: head.GetCommitTime(), Duplicate: true,
 		}}}
 	case values.IsClosed && (write.MessageCount > 0 || options.AcquiresWriter):
 		err = pb.NewError(pb.ErrorCode_ERROR_CODE_SESSION_CLOSED,
@@ -97,6 +86,7 @@ func (e *Evaluator) setExtensions(write Request, head format.Head, values *forma
 		return
 	}
 	ApplyOptions(&write.Extensions, e.getWriterEpoch(write, r.Head.Version), values)
+	countMessages(write, head, r, values)
 	if sizeLimit := values.GetEncodedSizeLimit(); cap(e.extensionBlock) < sizeLimit {
 		e.extensionBlock = make([]byte, 0, max(extensionBlockSize, sizeLimit))
 	}

@@ -23,6 +23,8 @@ type IndexedRecord struct {
 	Result
 	EntryIndex                 uint64
 	PayloadOffset, PayloadSize uint32
+	// CommitTime is the result of Record.GetCommitTime.
+	CommitTime int64
 	// previous is the session's previous record in this memtable, or noRecord.
 	previous int32
 	// metadataIndex and extensionsIndex locate those of the session in the memtable's lists, or are noString.
@@ -33,7 +35,7 @@ type IndexedRecord struct {
 
 func newIndexedRecord(entryIndex uint64, r *Record) IndexedRecord {
 	return IndexedRecord{
-		Result: r.Result, EntryIndex: entryIndex, previous: noRecord,
+		Result: r.Result, EntryIndex: entryIndex, CommitTime: r.GetCommitTime(), previous: noRecord,
 		metadataIndex: noString, extensionsIndex: noString,
 		PayloadOffset: uint32(r.PayloadOffset), PayloadSize: uint32(len(r.Payload)),
 	}

@@ -200,6 +200,9 @@ func (r *RecordReader) readExtraField(next *Record) {
 	}
 }
 
+// GetCommitTime returns the time that callers see.
+func (r *Record) GetCommitTime() int64 { return r.Extensions.GetCommitTime(r.Head.UpdateTime) }
+
 func (r *Result) HasOpaqueCommitID() bool {
 	return r.Flags&(HasCommitID|HasCommitIDTime) == HasCommitID
 }

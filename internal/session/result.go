@@ -102,7 +102,8 @@ func (e *Evaluator) FillResponse(s *ResponseStorage, write Request, outcome form
 		s.response.Delete = &pb.DeleteResponse{Deleted: outcome.Version != 0}
 		return &s.response
 	}
-	s.commit.Version, s.commit.CommitTime = outcome.Version, outcome.CommitTime
+	s.commit.Version, s.commit.CommitTime = outcome.Version, format.GetOlderTime(outcome.CommitTime,
+		write.Extensions.OriginalTime)
 	s.commit.FirstIndex, s.commit.NextIndex = outcome.FirstIndex, outcome.NextIndex
 	s.commit.WriterEpoch = e.getWriterEpoch(write, outcome.Version)
 	s.response.Commit = &s.commit

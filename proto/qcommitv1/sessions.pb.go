@@ -195,7 +195,7 @@ type CommitRequest struct {
 	Close bool `protobuf:"varint,12,opt,name=close,proto3" json:"close,omitempty"`
 	// The session is deleted this long after its last commit. 0 removes the TTL, and absence keeps it.
 	TtlMs *uint64 `protobuf:"varint,13,opt,name=ttl_ms,json=ttlMs,proto3,oneof" json:"ttl_ms,omitempty"`
-	// Unless 0, the time that is reported as this commit's, for a commit that is copied from elsewhere.
+	// Unless 0, the time that is reported for this commit, which is copied from elsewhere. A future one is ignored.
 	OriginalTime  int64 `protobuf:"varint,14,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -90,12 +89,9 @@ func (sim *simulatedCluster) recordExport() map[marker]bool {
 	}}
 	err := bucket.Export(context.Background(), sim.main, sim.store.content,
 		options, func(id string, commit format.Commit) error {
-			messages, err := payload.Decode(commit.Payload)
-			messages = messages[:min(len(messages), int(commit.MessageCount))]
-			commits = append(commits, history.ExportedCommit{
-				SessionID: id, Version: commit.Version, FirstIndex: commit.FirstIndex,
-				Messages: history.DigestMessages(messages), Metadata: history.DigestMetadata([]byte(commit.Metadata)),
-			})
+			exported, err := history.NewExportedCommit(id, commit)
+			commits = append(commits, exported)
+			messages, _ := commit.DecodeMessages() // err has its error.
 			for value := range findMarkers(append(slices.Concat(messages...), commit.Metadata...)) {
 				markers[value] = true
 			}

@@ -105,3 +105,22 @@ func TestExtensionsRequireAFinalizedCluster(t *testing.T) {
 		s.requireStoredExtensions(0, longTTL, false)
 	})
 }
+
+func TestRecoverEndsAnEpochWhoseSuccessorIsLost(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		s.waitForInitialSplits()
+		flushed := s.requireWrite(s.newAcquisition(0)).Commit.WriterEpoch
+		var lost uint64
+		s.loseWithFollowers(func() { lost = s.requireWrite(s.newAcquisition(0)).Commit.WriterEpoch })
+		s.waitUntil("the recovery", func() error {
+			_ = s.recoverWithoutFollowers() // It is refused once it has finished.
+			return s.checkReplication()
+		})
+		// The history's model does not know that a recovery ends an epoch.
+		operationCount := len(s.operations)
+		s.turns = []*turn{{id: s.sessions[0].id, epochs: []uint64{flushed, lost}}}
+		s.checkEndedEpochs()
+		s.deleteSession(0)
+		s.operations = append(s.operations[:operationCount], s.operations[len(s.operations)-1])
+	})
+}

@@ -1,15 +1,15 @@
 package simulation
 
 import (
-	"bytes"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
+	sessionstate "github.com/qcommit/qcommit/internal/session"
 )
-
-// fragmentedWritesHeader starts a log entry that refers to fragments.
-var fragmentedWritesHeader = []byte{2, 1}
 
 // findUncutMarkers returns the markers that stay contiguous in the WAL if payload is stored in fragments.
 func findUncutMarkers(markers []marker, payload []byte, fragmentSize int) (uncut []marker) {
@@ -34,7 +34,10 @@ func (n fragmentCounter) Send(channel transport.Channel, address string, message
 	frame, _ := message.(*rpb.Frame)
 	for _, raftMessage := range frame.GetMessages() {
 		for _, entry := range raftMessage.Entries {
-			if bytes.HasPrefix(entry.Data, fragmentedWritesHeader) {
+			// The record of a fragmented commit has an entry of its own.
+			reader, first := logentry.ReadRecords(&raftpb.Entry{Data: entry.Data}), sessionstate.Record{}
+			if len(entry.Data) > 1 && entry.Data[1] == byte(logentry.Writes) && reader.ReadRecord(&first) &&
+				first.Flags&sessionstate.IsFragmented != 0 {
 				n.sim.countEvent("replication of a fragmented commit")
 			}
 		}

@@ -9,22 +9,29 @@ import (
 )
 
 // loseCommitWithFollowers returns the page after a commit that only the destroyed disks of B and C had.
-func (s *scenario) loseCommitWithFollowers() *pb.ReadResponse {
+func (s *scenario) loseCommitWithFollowers() (lost *pb.ReadResponse) {
 	id := s.sessions[0].id
+	s.loseWithFollowers(func() {
+		s.requireWrite(s.newAppend(id))
+		lost = s.readPageCache()[id]
+	})
+	return lost
+}
+
+// loseWithFollowers flushes, and then destroys the only disks that have the writes of commit.
+func (s *scenario) loseWithFollowers(commit func()) {
 	s.commitToAllSessions()
 	s.requireFlush()
 	s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
 	operationCount := len(s.operations)
 	release := s.a.holdDown(true)
-	s.requireWrite(s.newAppend(id))
-	lost := s.readPageCache()[id]
+	commit()
 	s.b.replaceDisk(s.newDisk())
 	s.c.replaceDisk(s.newDisk())
 	s.sleep(time.Second)
 	release()
 	s.sleep(4 * time.Second)
 	s.operations = s.operations[:operationCount]
-	return lost
 }
 
 func TestRecoverInvalidatesVersionsOfLostCommits(t *testing.T) {

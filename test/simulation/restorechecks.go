@@ -22,6 +22,7 @@ type storedCommit struct {
 	version, firstIndex uint64
 	messages            [][]byte
 	metadata            string
+	extensions          format.Extensions
 }
 
 // storedSessions holds the commits by session ID.
@@ -29,7 +30,8 @@ type storedSessions map[string][]storedCommit
 
 func (s storedSessions) addCommit(sessionID string, commit format.Commit) error {
 	messages, err := commit.DecodeMessages()
-	s[sessionID] = append(s[sessionID], storedCommit{commit.Version, commit.FirstIndex, messages, commit.Metadata})
+	s[sessionID] = append(s[sessionID],
+		storedCommit{commit.Version, commit.FirstIndex, messages, commit.Metadata, commit.Extensions})
 	return err
 }
 
@@ -118,6 +120,7 @@ func (r *restoration) checkExtraction() {
 				SessionID: id, Version: commit.version, FirstIndex: commit.firstIndex,
 				Messages: history.DigestMessages(commit.messages),
 				Metadata: history.DigestMetadata([]byte(commit.metadata)),
+				IsClosed: commit.extensions.IsClosed(), TTLMilliseconds: commit.extensions.Decode().TTLMilliseconds,
 			})
 		}
 	}

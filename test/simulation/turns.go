@@ -236,7 +236,9 @@ func (c *client) waitForExpirations() {
 	for _, t := range c.turns {
 		c.waitUntil("the expiration of "+t.id, func() error {
 			head, err := c.statTurn(t)
-			if head.GetTtlMs() > 0 {
+			// A commit that a fast clock has dated expires that much later.
+			isPostponed := head.GetUpdateTime() > c.main.Now().Add(recoveryTimeout/2).UnixMicro()
+			if head.GetTtlMs() > 0 && !isPostponed {
 				return fmt.Errorf("it has the head %v", head)
 			}
 			return err

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"encoding/binary"
+	"strings"
 	"time"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -9,6 +10,14 @@ import (
 
 // MaxTTL is 10 years.
 const MaxTTL = 3653 * 24 * time.Hour
+
+// FinalizationAdvice ends the refusal of ExtensionOptions by a cluster that is not finalized.
+const FinalizationAdvice = "upgrade every node, and run qcommit upgrade finalize"
+
+// IsUnfinalizedError reports whether err is that refusal.
+func IsUnfinalizedError(err error) bool {
+	return err != nil && strings.HasSuffix(ConvertError(err).GetMessage(), FinalizationAdvice)
+}
 
 // ExtensionOptions are the fields of a write that read or change its session's format.Extensions. docs/writers.md
 // defines them.

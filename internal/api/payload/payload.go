@@ -164,6 +164,15 @@ func GetDecodedSize(payload []byte) (int, error) {
 	return parsed.size, err
 }
 
+// GetSizeFrom is GetDecodedSize for the messages from firstOffset on, in a payload whose header is valid.
+func GetSizeFrom(payload []byte, firstOffset int) int {
+	parsed, _ := parseHeader(payload)
+	for range min(firstOffset, parsed.messageCount) {
+		parsed.size -= parsed.takeLength()
+	}
+	return parsed.size
+}
+
 // GetMessageCount returns the number of messages in a payload whose header is valid.
 func GetMessageCount(payload []byte) int {
 	count, _ := binary.Uvarint(payload[1:])

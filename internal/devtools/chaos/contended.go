@@ -12,9 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -130,12 +131,11 @@ func (l *contendedLoad) runExports(ctx context.Context, random *rand.Rand) error
 func (l *contendedLoad) recordExport(ctx context.Context, prefix string) error {
 	var commits []history.ExportedCommit
 	endCall := l.beginCall(exportClient)
-	err := bench.ExportMessages(ctx, l.store,
-		prefix, func(sessionID string, version, firstIndex uint64, messages [][]byte) {
-			commits = append(commits, history.ExportedCommit{
-				SessionID: sessionID, Version: version, FirstIndex: firstIndex,
-				Messages: history.DigestMessages(messages),
-			})
+	err := bucket.Export(ctx, sched.NewSystemRuntime(), l.store, bucket.ExportOptions{Prefix: prefix},
+		func(sessionID string, commit format.Commit) error {
+			exported, err := history.NewExportedCommit(sessionID, commit)
+			commits = append(commits, exported)
+			return err
 		})
 	if err == nil {
 		l.exportCount.Add(1)

@@ -23,6 +23,7 @@ type messageNode struct {
 	digest        uint64
 	version       versionBound
 	isCommitStart bool
+	size          int
 	// hash identifies the list up to this element.
 	hash uint64
 }
@@ -93,7 +94,7 @@ func (s *sessionState) applyEvent(e *event) bool {
 	}
 	if e.Kind == KindStat {
 		return e.Result.FirstIndex == s.firstIndex && e.Result.NextIndex == s.nextIndex &&
-			e.Result.Metadata == s.metadata && s.matchesStat(&e.Result)
+			e.Result.Metadata == s.metadata && s.matchesStat(&e.Result) && s.matchesSize(e.Result.SizeBytes)
 	}
 	return e.Result.IsClosed == s.isClosed && s.matchesRead(&e.Request, &e.Result)
 }
@@ -184,7 +185,10 @@ func (s *sessionState) applyCommit(commit *event) bool {
 	}
 	for offset, digest := range request.Messages {
 		hash := mixHash(s.lastMessage.getHash(), digest, s.version.value)
-		s.lastMessage = &messageNode{s.lastMessage, digest, s.version, offset == 0, hash}
+		s.lastMessage = &messageNode{s.lastMessage, digest, s.version, offset == 0, 0, hash}
+		if offset < len(request.MessageSizes) {
+			s.lastMessage.size = request.MessageSizes[offset]
+		}
 	}
 	s.nextIndex += uint64(len(request.Messages))
 	if request.TrimBefore != nil {
@@ -220,6 +224,15 @@ func (s *sessionState) findMessageBefore(index uint64) *messageNode {
 	return node
 }
 
+// matchesSize accepts a stat without a size.
+func (s *sessionState) matchesSize(sizeBytes *uint64) bool {
+	size, node := 0, s.lastMessage
+	for index := s.firstIndex; index < s.nextIndex && sizeBytes != nil; index++ {
+		size, node = size+node.size, node.previous
+	}
+	return sizeBytes == nil || *sizeBytes == uint64(size)
+}
+
 func (s *sessionState) matchesRead(request *Request, result *Result) bool {
 	startIndex := s.firstIndex
 	if request.FromIndex != nil {
@@ -247,13 +260,17 @@ func (s *sessionState) matchesRead(request *Request, result *Result) bool {
 }
 
 // matchesExport reports whether commits are exactly the live messages, grouped as they were committed.
-// The last commit has the session's metadata and, if it is without messages, the session's version.
+// The last commit has the session's metadata, closing and TTL and, if it is without messages, the session's version.
 func (s *sessionState) matchesExport(commits []ExportedCommit) bool {
 	last := len(commits) - 1
 	if last >= 0 && len(commits[last].Messages) == 0 && !s.observeVersion(commits[last].Version) {
 		return false
 	}
 	if last < 0 && s.metadata != 0 || last >= 0 && commits[last].Metadata != s.metadata {
+		return false
+	}
+	if last >= 0 && (commits[last].IsClosed != s.isClosed ||
+		commits[last].TTLMilliseconds != uint64(s.ttlSource.getTTL().Milliseconds())) {
 		return false
 	}
 	index, node := s.nextIndex, s.lastMessage

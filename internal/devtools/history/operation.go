@@ -9,10 +9,11 @@ package history
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -83,6 +84,8 @@ type Request struct {
 	// Metadata is nil if a commit keeps that of its session.
 	Metadata *uint64 `json:"metadata,omitempty"`
 
+	// MessageSizes has the size of each of Messages.
+	MessageSizes    []int   `json:"message_sizes,omitempty"`
 	AcquiresWriter  bool    `json:"acquire_writer,omitempty"`
 	WriterEpoch     uint64  `json:"writer_epoch,omitempty"`
 	Sequence        uint64  `json:"sequence,omitempty"`
@@ -106,7 +109,8 @@ type Result struct {
 	TTLMilliseconds uint64   `json:"ttl_ms,omitempty"`
 	WriterEpoch     uint64   `json:"writer_epoch,omitempty"`
 	// Sequence is also the expected one of a sequence_gap.
-	Sequence uint64 `json:"sequence,omitempty"`
+	Sequence  uint64  `json:"sequence,omitempty"`
+	SizeBytes *uint64 `json:"size_bytes,omitempty"`
 	// CommitTimes is empty, or has an element for each message of a read.
 	CommitTimes []int64 `json:"commit_times,omitempty"`
 	// Sessions is the page of a list.
@@ -125,11 +129,23 @@ type ListedSession struct {
 
 // ExportedCommit is the live part of one commit in the bucket.
 type ExportedCommit struct {
-	SessionID  string   `json:"session_id"`
-	Version    uint64   `json:"version"`
-	FirstIndex uint64   `json:"first_index"`
-	Messages   []uint64 `json:"messages"`
-	Metadata   uint64   `json:"metadata,omitempty"`
+	SessionID       string   `json:"session_id"`
+	Version         uint64   `json:"version"`
+	FirstIndex      uint64   `json:"first_index"`
+	Messages        []uint64 `json:"messages"`
+	Metadata        uint64   `json:"metadata,omitempty"`
+	IsClosed        bool     `json:"closed,omitempty"`
+	TTLMilliseconds uint64   `json:"ttl_ms,omitempty"`
+}
+
+// NewExportedCommit describes a commit of an export.
+func NewExportedCommit(sessionID string, commit format.Commit) (ExportedCommit, error) {
+	messages, err := commit.DecodeMessages()
+	return ExportedCommit{
+		SessionID: sessionID, Version: commit.Version, FirstIndex: commit.FirstIndex,
+		Messages: DigestMessages(messages), Metadata: DigestMetadata([]byte(commit.Metadata)),
+		IsClosed: commit.Extensions.IsClosed(), TTLMilliseconds: commit.Extensions.Decode().TTLMilliseconds,
+	}, err
 }
 
 // DigestMessages returns the digest of each message.
@@ -158,7 +174,7 @@ func newOperation(kind Kind, call Call, sessionID string, request Request, resul
 		operation.Result = result
 	case protocolError.GetIsExpired() && protocolError.Code == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED:
 		operation.Error = errorReplayed
-	case isProtocolError && strings.HasSuffix(protocolError.Message, "run qcommit upgrade finalize"):
+	case backend.IsUnfinalizedError(err):
 		operation.Error = "not_finalized" // Unlike other invalid arguments, this one does not depend on the session.
 	case isProtocolError:
 		operation.Error, operation.Result.Version = protocolError.Code.Name(), protocolError.CurrentVersion
@@ -192,6 +208,9 @@ func NewCommit(call Call, request *pb.CommitRequest, response *pb.CommitResponse
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
 		CommitTime: response.GetCommitTime(), WriterEpoch: response.GetWriterEpoch(),
 	}, err)
+	for _, message := range request.Messages {
+		operation.Request.MessageSizes = append(operation.Request.MessageSizes, len(message))
+	}
 	if operation.Error == "" && response.GetDuplicate() {
 		operation.Error = errorDuplicate
 	}
@@ -219,11 +238,15 @@ func NewRead(call Call, request *pb.ReadRequest, response *pb.ReadResponse, err 
 
 // NewStat describes a stat.
 func NewStat(call Call, sessionID string, response *pb.StatResponse, err error) Operation {
+	var sizeBytes *uint64
+	if response != nil {
+		sizeBytes = clonePointer(response.SizeBytes)
+	}
 	return newOperation(KindStat, call, sessionID, Request{}, Result{
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
 		IsFlushed: response.GetFlushed(), Metadata: DigestMetadata(response.GetMetadata()),
 		IsClosed: response.GetClosed(), TTLMilliseconds: response.GetTtlMs(),
-		WriterEpoch: response.GetWriterEpoch(), Sequence: response.GetSequence(),
+		WriterEpoch: response.GetWriterEpoch(), Sequence: response.GetSequence(), SizeBytes: sizeBytes,
 	}, err)
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -108,7 +109,8 @@ func decodeCommit(body []byte) (backend.Message, messageEncoding, error) {
 			jsonField{"acquire_writer", &request.AcquireWriter},
 			jsonField{"writer_epoch", (*positiveInteger)(&request.WriterEpoch)},
 			jsonField{"sequence", (*positiveInteger)(&request.Sequence)},
-			jsonField{"close", &request.Close}, jsonField{"ttl_ms", &request.TtlMs})
+			jsonField{"close", &request.Close}, jsonField{"ttl_ms", &request.TtlMs},
+			jsonField{"original_time", &request.OriginalTime})
 	}
 	messages, remainder, isCut := messagetext.CutJSONArray(body, "messages", backend.MaxMessageCount)
 	if isCut && decodeFields(remainder) == nil {
@@ -246,6 +248,8 @@ func (d objectDecoder) readField(field jsonField) (err error) {
 			err = newValueError(field.name, []byte("0"), "a positive integer")
 		}
 		*target = positiveInteger(number)
+	case *int64:
+		*target, err = d.readTime(field.name)
 	case **uint64:
 		number, err = d.readInteger(field.name, math.MaxUint64)
 		*target = &number
@@ -283,6 +287,19 @@ func (d objectDecoder) readString(name string) (string, error) {
 		return "", newValueError(name, source, "valid UTF-8 without lone surrogates")
 	}
 	return string(value), nil
+}
+
+// readTime returns Unix microseconds.
+func (d objectDecoder) readTime(name string) (int64, error) {
+	text, err := d.readString(name)
+	if err != nil {
+		return 0, err
+	}
+	value, err := time.Parse(time.RFC3339, text)
+	if err != nil || value.UnixMicro() <= 0 {
+		return 0, newValueError(name, []byte(text), "an RFC 3339 time after 1970")
+	}
+	return value.UnixMicro(), nil
 }
 
 func (d objectDecoder) readBoolean(name string) (bool, error) {

@@ -68,6 +68,9 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		body = appendNonzeroMember(appendNonzeroMember(body, "closed", response.Closed), "ttl_ms", response.TtlMs)
 		body = appendNonzeroMember(body, "writer_epoch", response.WriterEpoch)
 		body = appendNonzeroMember(body, "sequence", response.Sequence)
+		if response.SizeBytes != nil {
+			body = fmt.Appendf(body, `,"size_bytes":%d`, *response.SizeBytes)
+		}
 		body = messagetext.AppendMetadataMember(body, response.Metadata)
 	case *pb.ListResponse:
 		body = appendSessions(body, response)

@@ -144,7 +144,7 @@ func (e *pageEncoder) encodePage(record *session.Record, variant pageOptions) []
 	if variant&withCommitTimes != 0 {
 		e.commitTimes = e.commitTimes[:0]
 		for range record.MessageCount {
-			e.commitTimes = append(e.commitTimes, record.Head.UpdateTime)
+			e.commitTimes = append(e.commitTimes, record.GetCommitTime())
 		}
 		page.CommitTimes = e.commitTimes
 	}

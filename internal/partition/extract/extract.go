@@ -272,7 +272,7 @@ func (s *Session) addRecord(entryIndex uint64, r *session.Record) {
 		return
 	}
 	s.commits = append(s.commits, spillindex.Commit{
-		Version: r.Head.Version, FirstIndex: firstIndex, NextIndex: r.Head.NextIndex, CommitTime: r.Head.UpdateTime,
+		Version: r.Head.Version, FirstIndex: firstIndex, NextIndex: r.Head.NextIndex, CommitTime: r.GetCommitTime(),
 		EntryIndex: entryIndex, PayloadOffset: uint32(r.PayloadOffset), PayloadSize: uint32(len(r.Payload)),
 		IsFragmented: r.Flags&session.IsFragmented != 0,
 	})
@@ -292,7 +292,7 @@ func (s *Session) ReadCommits(emit func(format.Commit) error) error {
 			commit.Payload = payload.Append(nil, messages)
 		}
 		if commit.Version == s.Head.Version {
-			commit.Metadata = s.Head.Metadata
+			commit.Metadata, commit.Extensions = s.Head.Metadata, s.Head.Extensions
 		}
 		lastVersion = commit.Version
 		return emit(commit)
@@ -321,7 +321,7 @@ func (s *Session) ReadCommits(emit func(format.Commit) error) error {
 		return nil
 	}
 	return emit(format.Commit{
-		Version: s.Head.Version, FirstIndex: s.Head.NextIndex, CommitTime: s.Head.UpdateTime,
-		Payload: payload.Append(nil, nil), Metadata: s.Head.Metadata,
+		Version: s.Head.Version, FirstIndex: s.Head.NextIndex, CommitTime: s.Head.GetCommitTime(),
+		Payload: payload.Append(nil, nil), Metadata: s.Head.Metadata, Extensions: s.Head.Extensions,
 	})
 }

@@ -241,6 +241,6 @@ func hideUncertainMetadata(manifest *format.Manifest, sessions []*pb.SessionSumm
 
 func newSessionSummary(sessionID string, head format.Head) *pb.SessionSummary {
 	return &pb.SessionSummary{
-		SessionId: sessionID, Version: head.Version, UpdateTime: head.UpdateTime, Metadata: copyMetadata(head),
+		SessionId: sessionID, Version: head.Version, UpdateTime: head.GetCommitTime(), Metadata: copyMetadata(head),
 	}
 }

@@ -85,14 +85,15 @@ func (r *Reader) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 		return nil, err
 	}
 	view, head := &snapshot.view, snapshot.view.head
-	view.tree.Release()
+	defer view.tree.Release()
 	if format.IsUncertainVersion(view.manifest, head.Version) {
 		head.Metadata = ""
 	}
 	extensions := format.DecodeCurrentExtensions(head, view.manifest.HistoryVersion)
 	return &pb.StatResponse{
-		Version: head.Version, FirstIndex: head.FirstIndex, NextIndex: head.NextIndex, UpdateTime: head.UpdateTime,
+		Version: head.Version, FirstIndex: head.FirstIndex, NextIndex: head.NextIndex, UpdateTime: head.GetCommitTime(),
 		Flushed: view.isFlushed, Metadata: copyMetadata(head), Closed: extensions.IsClosed,
 		TtlMs: extensions.TTLMilliseconds, WriterEpoch: extensions.WriterEpoch, Sequence: extensions.Sequence,
+		SizeBytes: view.measureSize(ctx, request.SessionId, &extensions),
 	}, nil
 }

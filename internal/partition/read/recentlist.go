@@ -87,7 +87,7 @@ func (s *recentScan) addHead(sessionID string, head format.Head) bool {
 	if s.isVisited[sessionID] || !s.hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
 		return true
 	}
-	key := backend.RecentKey{UpdateTime: head.UpdateTime, SessionID: sessionID}
+	key := backend.RecentKey{UpdateTime: head.GetCommitTime(), SessionID: sessionID}
 	if !head.IsDeleted && key.Compare(s.after) > 0 {
 		s.candidates = append(s.candidates, recentSession{key, head})
 	}

@@ -54,7 +54,7 @@ func (v *sessionView) findSpilledCommits(
 // newLiveCommit returns a commit whose record has only the fields that a read needs.
 func newLiveCommit(c spillindex.Commit) session.LiveCommit {
 	r := &session.IndexedRecord{EntryIndex: c.EntryIndex, PayloadOffset: c.PayloadOffset, PayloadSize: c.PayloadSize}
-	r.Head = session.Head{Version: c.Version, UpdateTime: c.CommitTime}
+	r.Head.Version, r.CommitTime = c.Version, c.CommitTime
 	r.MessageCount = uint32(c.NextIndex - c.FirstIndex)
 	if c.IsFragmented {
 		r.Flags = session.IsFragmented

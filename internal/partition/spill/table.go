@@ -32,7 +32,7 @@ func findLargeSessions(table *session.Memtable) (sessions []*spillpb.SpillSessio
 
 func toSpilledCommit(c session.LiveCommit) spillindex.Commit {
 	return spillindex.Commit{
-		Version: c.Head.Version, FirstIndex: c.FirstIndex, NextIndex: c.NextIndex, CommitTime: c.Head.UpdateTime,
+		Version: c.Head.Version, FirstIndex: c.FirstIndex, NextIndex: c.NextIndex, CommitTime: c.CommitTime,
 		EntryIndex: c.EntryIndex, PayloadOffset: c.PayloadOffset, PayloadSize: c.PayloadSize,
 		IsFragmented: c.Flags&session.IsFragmented != 0,
 	}

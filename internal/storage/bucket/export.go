@@ -235,7 +235,7 @@ func (e *exporter) emitSession(
 		}
 		for _, commit := range commits {
 			if commit.Version == head.Version {
-				commit.Metadata = head.Metadata
+				commit.Metadata, commit.Extensions = head.Metadata, head.Extensions
 			}
 			if err := e.emit(sessionID, commit); err != nil {
 				return err
@@ -252,7 +252,7 @@ func (e *exporter) emitSession(
 		return err
 	}
 	return e.emit(sessionID, format.Commit{
-		Version: head.Version, FirstIndex: head.NextIndex, CommitTime: head.UpdateTime,
-		Payload: payload.Append(nil, nil), Metadata: head.Metadata,
+		Version: head.Version, FirstIndex: head.NextIndex, CommitTime: head.GetCommitTime(),
+		Payload: payload.Append(nil, nil), Metadata: head.Metadata, Extensions: head.Extensions,
 	})
 }

@@ -28,7 +28,7 @@ type ExtensionValues struct {
 	WriterEpoch, Sequence uint64
 	// TTLMilliseconds is 0 if the session has no TTL.
 	TTLMilliseconds uint64
-	// OriginalTime, unless 0, is reported instead of the head's UpdateTime.
+	// OriginalTime is 0 unless the last commit was copied from elsewhere. See GetCommitTime.
 	OriginalTime int64
 	// unknown has the fields with higher tags.
 	unknown Extensions
@@ -69,6 +69,24 @@ func cutUvarint(text string) (value uint64, remainder string) {
 
 // IsClosed reports whether the session refuses appends.
 func (e Extensions) IsClosed() bool { return e.GetValue(closedTag) != "" }
+
+// GetUncountedCount returns the number of messages, from the first of head on, that CountedBytes omits.
+func (v *ExtensionValues) GetUncountedCount(head Head) uint64 {
+	if !v.HasSize {
+		return head.NextIndex - head.FirstIndex
+	}
+	return v.UncountedCount
+}
+
+// GetCommitTime returns the time that callers see for a commit with updateTime and e, and that is stored with its
+// messages. Retention, TTLs and erasure use updateTime, which is that of this cluster.
+func (e Extensions) GetCommitTime(updateTime int64) int64 {
+	originalTime, _ := cutUvarint(e.GetValue(originalTimeTag))
+	return GetOlderTime(updateTime, int64(originalTime))
+}
+
+// GetCommitTime returns Extensions.GetCommitTime for the last commit.
+func (h Head) GetCommitTime() int64 { return h.Extensions.GetCommitTime(h.UpdateTime) }
 
 // GetEncodedSizeLimit bounds the bytes that AppendEncoding adds.
 func (v *ExtensionValues) GetEncodedSizeLimit() int { return MaxKnownExtensionsSize + len(v.unknown) }

@@ -37,8 +37,9 @@ type Commit struct {
 	MessageCount        uint32
 	CommitTime          int64
 	Payload             []byte
-	// Metadata is not stored with the commit. An export sets it in the last commit of a session.
-	Metadata string
+	// Metadata and Extensions are not stored with the commit. An export sets them in the last commit of a session.
+	Metadata   string
+	Extensions Extensions
 }
 
 // GetNextIndex returns the index after the commit's last message.

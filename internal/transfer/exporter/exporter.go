@@ -216,5 +216,12 @@ func appendLine(line, quotedID []byte, commit format.Commit, messages [][]byte, 
 		}
 	}
 	line = messagetext.AppendMetadataMember(append(line, ']'), []byte(commit.Metadata))
+	extensions := commit.Extensions.Decode()
+	if extensions.IsClosed {
+		line = append(line, `,"closed":true`...)
+	}
+	if extensions.TTLMilliseconds != 0 {
+		line = strconv.AppendUint(append(line, `,"ttl_ms":`...), extensions.TTLMilliseconds, 10)
+	}
 	return append(line, "}\n"...)
 }

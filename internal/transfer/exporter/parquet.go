@@ -22,13 +22,15 @@ const rowGroupSize = 64 << 20
 
 // commitRow has the members of an export's line. An optional column is null for a zero value.
 type commitRow struct {
-	SessionID  string   `parquet:"session_id"`
-	Version    int64    `parquet:"version"`
-	FirstIndex *int64   `parquet:"first_index,optional"`
-	CommitTime int64    `parquet:"commit_time,optional,timestamp(microsecond)"`
-	Encoding   string   `parquet:"encoding,optional"`
-	Messages   []string `parquet:"messages,optional,list"`
-	Metadata   string   `parquet:"metadata,optional"`
+	SessionID       string   `parquet:"session_id"`
+	Version         int64    `parquet:"version"`
+	FirstIndex      *int64   `parquet:"first_index,optional"`
+	CommitTime      int64    `parquet:"commit_time,optional,timestamp(microsecond)"`
+	Encoding        string   `parquet:"encoding,optional"`
+	Messages        []string `parquet:"messages,optional,list"`
+	Metadata        string   `parquet:"metadata,optional"`
+	IsClosed        bool     `parquet:"closed,optional"`
+	TTLMilliseconds int64    `parquet:"ttl_ms,optional"`
 }
 
 // changeRow has the members of a feed's line.
@@ -49,7 +51,8 @@ func newCommitRow(sessionID string, commit format.Commit, forcesBase64 bool) (co
 	row := commitRow{
 		SessionID: sessionID, Version: int64(commit.Version), FirstIndex: new(int64(commit.FirstIndex)),
 		CommitTime: commit.CommitTime, Encoding: string(encoding), Messages: make([]string, len(messages)),
-		Metadata: commit.Metadata,
+		Metadata: commit.Metadata, IsClosed: commit.Extensions.IsClosed(),
+		TTLMilliseconds: commit.Extensions.GetTTL().Milliseconds(),
 	}
 	for index, message := range messages {
 		if encoding == messagetext.JSON {

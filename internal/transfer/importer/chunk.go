@@ -26,14 +26,23 @@ func (l location) String() string {
 	return fmt.Sprintf("%s: record %d", l.sourceName, l.number)
 }
 
+// exportedCommit stands for consecutive lines of an export that have one commitTime, which is 0 if they have none. They
+// end before the message index nextIndex.
+type exportedCommit struct {
+	nextIndex  uint64
+	commitTime int64
+}
+
 // chunk holds consecutive messages of one session.
 type chunk struct {
 	sessionID  string
 	firstIndex uint64
 	messages   [][]byte
 	size       int
-	// metadata is nil unless the chunk ends an exported session that has some.
-	metadata []byte
+	// commits is empty unless the chunk is from an export. Only the last one can be without messages.
+	commits []exportedCommit
+	// sessionState is zero unless the chunk ends an exported session.
+	sessionState
 	// isContinuation is set if the input has earlier messages of the session.
 	isContinuation bool
 	// followsUnreadInput is set if damaged input may have earlier messages of the session.
@@ -79,4 +88,12 @@ func validateMessages(messages ...[]byte) error {
 		}
 	}
 	return nil
+}
+
+// listCommits returns at least one commit. With isMerged, that has all messages.
+func (c *chunk) listCommits(isMerged bool) []exportedCommit {
+	if isMerged || len(c.commits) == 0 {
+		return []exportedCommit{{nextIndex: c.getNextIndex()}}
+	}
+	return c.commits
 }

@@ -153,8 +153,8 @@ func TestMetadataSharesTheCommitOfTheLastMessages(t *testing.T) {
 	} {
 		cluster := NewDryRun(emptyCluster{})
 		requireImport(t, cluster, newSource(name, content))
-		if session := cluster.sessions["s"]; session.version != 1 || string(session.metadata) != "1" {
-			t.Errorf("%s: %d commits and metadata %q; expected 1 and 1", name, session.version, session.metadata)
+		if session := cluster.sessions["s"]; session.version != 1 || string(session.state.metadata) != "1" {
+			t.Errorf("%s: %d commits and metadata %q; expected 1 and 1", name, session.version, session.state.metadata)
 		}
 	}
 }

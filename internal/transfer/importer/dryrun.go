@@ -19,7 +19,7 @@ type PlannedSession struct {
 	Preview string `json:"preview"`
 
 	version, firstIndex, nextIndex uint64
-	metadata                       []byte
+	state                          sessionState
 }
 
 // DryRun is a Cluster that reads from another, and keeps only a summary of each commit, in memory.
@@ -45,7 +45,7 @@ func (d *DryRun) Stat(ctx context.Context, request *client.StatRequest) (*client
 	}
 	return &client.StatResponse{
 		Version: session.version, FirstIndex: session.firstIndex, NextIndex: session.nextIndex,
-		Metadata: session.metadata,
+		Metadata: session.state.metadata, Closed: session.state.isClosed, TtlMs: session.state.ttlMilliseconds,
 	}, nil
 }
 
@@ -64,10 +64,8 @@ func (d *DryRun) Commit(ctx context.Context, request *client.CommitRequest) (*cl
 	session.SessionID, session.version = request.SessionId, head.GetVersion()+1
 	session.firstIndex = max(head.GetFirstIndex(), request.GetTrimBefore())
 	session.nextIndex = head.GetNextIndex() + uint64(len(request.Messages))
-	session.metadata = head.GetMetadata()
-	if request.Metadata != nil {
-		session.metadata = request.Metadata
-	}
+	session.state = getSessionState(head)
+	session.state.applyRequest(request)
 	liveMessages := request.Messages[max(session.firstIndex, head.GetNextIndex())-head.GetNextIndex():]
 	if session.MessageCount == 0 && len(liveMessages) > 0 {
 		session.Preview = fmt.Sprintf("%.80s", liveMessages[0])

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
@@ -38,13 +40,23 @@ func (p *parser) parseExport(line []byte) error {
 	case next.firstIndex != current.getNextIndex():
 		return fmt.Errorf("first_index of session %q is %d; expected %d",
 			next.sessionID, next.firstIndex, current.getNextIndex())
-	case current.hasCapacity(len(next.messages), next.size):
+	case current.canMerge(next):
 		current.messages = append(current.messages, next.messages...)
+		if last := len(current.commits) - 1; current.commits[last].commitTime == next.commits[0].commitTime {
+			current.commits = current.commits[:last]
+		}
+		current.commits = append(current.commits, next.commits...)
 		current.size += next.size
-		current.metadata = next.metadata
+		current.sessionState = next.sessionState
 		return nil
 	}
 	return p.replaceCurrent(next)
+}
+
+// canMerge keeps the first commit of a trimmed session alone, because it shares one commit with its padding.
+func (c *chunk) canMerge(next *chunk) bool {
+	isAfterPadding := !c.isContinuation && c.firstIndex > 0 && len(c.messages) > 0
+	return c.hasCapacity(len(next.messages), next.size) && (!isAfterPadding || len(next.messages) == 0)
 }
 
 type exportLine struct {
@@ -53,7 +65,10 @@ type exportLine struct {
 	Encoding   string            `json:"encoding"`
 	Messages   []json.RawMessage `json:"messages"`
 	// Metadata is nil if it is absent or null, as in an export that another tool has rewritten.
-	Metadata *json.RawMessage `json:"metadata"`
+	Metadata        *json.RawMessage `json:"metadata"`
+	CommitTime      string           `json:"commit_time"`
+	IsClosed        bool             `json:"closed"`
+	TTLMilliseconds uint64           `json:"ttl_ms"`
 	// SessionFirstIndex exists only in the output of extract.
 	SessionFirstIndex *uint64 `json:"session_first_index"`
 	// IsLast and TrimBefore exist only in the change feed.
@@ -82,7 +97,8 @@ func matchExportLayout(line []byte) exportLine {
 		return exportLine{}
 	}
 	return exportLine{
-		SessionID: new(values[1]), FirstIndex: &firstIndex, Encoding: values[5], Messages: []json.RawMessage{},
+		SessionID: new(values[1]), FirstIndex: &firstIndex, CommitTime: values[4], Encoding: values[5],
+		Messages: []json.RawMessage{},
 	}
 }
 
@@ -124,6 +140,11 @@ func (p *parser) decodeCommit(line []byte) (*chunk, error) {
 		sessionID: p.options.Prefix + *decoded.SessionID, firstIndex: *decoded.FirstIndex,
 		messages: make([][]byte, len(decoded.Messages)), location: p.location,
 	}
+	next.commits = []exportedCommit{{next.getNextIndex(), p.parseCommitTime(decoded.CommitTime)}}
+	next.isClosed, next.ttlMilliseconds = decoded.IsClosed, decoded.TTLMilliseconds
+	if err := backend.ValidateExtensionOptions(&client.CommitRequest{TtlMs: &next.ttlMilliseconds}); err != nil {
+		return nil, err
+	}
 	// A session under another ID is not expected to have the flushed messages.
 	if decoded.SessionFirstIndex != nil && p.options.Prefix == "" {
 		next.flushedCount = next.firstIndex - min(*decoded.SessionFirstIndex, next.firstIndex)
@@ -149,6 +170,17 @@ func (p *parser) decodeCommit(line []byte) (*chunk, error) {
 		next.metadata = metadata
 	}
 	return next, nil
+}
+
+// parseCommitTime returns 0 for a time that is not kept. Another tool may have rewritten the export.
+func (p *parser) parseCommitTime(text string) int64 {
+	commitTime, err := time.Parse(time.RFC3339, text)
+	if err != nil && text != "" && !p.hasInvalidTime {
+		p.hasInvalidTime = true
+		p.reportWarning("%s: commit_time %.60q is not an RFC 3339 time, so such commits get new times",
+			p.location, text)
+	}
+	return max(commitTime.UnixMicro(), 0)
 }
 
 func decodeBase64String(value []byte) (message []byte, err error) {

@@ -53,6 +53,8 @@ type Options struct {
 	ContinuesSessions bool
 	// AllowsTrimmed accepts input below the first index of a session whose later messages match.
 	AllowsTrimmed bool
+	// MergesCommits gives up the times and boundaries of exported commits, which is faster for long sessions.
+	MergesCommits bool
 	// Parallelism is the number of sessions that are written concurrently.
 	Parallelism int
 	// ReportError receives each error that ends only one source or session, and ReportWarning each part
@@ -102,6 +104,8 @@ type importer struct {
 	queues  []chan *chunk
 	memory  *semaphore.Weighted
 	rows    rowBuffer
+	// omitsTimes is set by Options.MergesCommits, or by a cluster that refuses original times.
+	omitsTimes atomic.Bool
 
 	// mutex guards the fields below and serializes the callbacks.
 	mutex sync.Mutex
@@ -124,6 +128,7 @@ func Import(ctx context.Context, cluster Cluster, sources []Source, options Opti
 		return err
 	}
 	i := newImporter(cluster, options)
+	i.omitsTimes.Store(options.MergesCommits)
 	writers, writerContext := errgroup.WithContext(ctx)
 	for range options.Parallelism {
 		queue := make(chan *chunk, writerQueueLength)
@@ -230,7 +235,7 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
 		matchedVersions: map[keyspace.SessionHash]uint64{}, reportWarning: i.reportWarning,
 		paddedIndexes: map[keyspace.SessionHash]uint64{}, writtenVersions: map[keyspace.SessionHash]uint64{},
-		trimmedSessions: map[string]*trimmedInput{},
+		trimmedSessions: map[string]*trimmedInput{}, omitsTimes: &i.omitsTimes,
 	}
 	failedSessions := map[string]bool{}
 	for c := range queue {
@@ -243,7 +248,7 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 			continue
 		}
 		err = fmt.Errorf("%s: session %q: %w", c.location, c.sessionID, err)
-		if errors.Is(err, client.ErrDataLoss) {
+		if errors.Is(err, client.ErrDataLoss) || errors.Is(err, client.ErrSessionClosed) {
 			err = fmt.Errorf("%w; delete the session or use another prefix", err)
 		} else if !errors.Is(err, errMismatch) {
 			return err

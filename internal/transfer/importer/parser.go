@@ -53,7 +53,8 @@ type parser struct {
 	recordCount int
 	current     *chunk
 	// followsDamage is set if a record was skipped after the last valid line of an export.
-	followsDamage bool
+	followsDamage  bool
+	hasInvalidTime bool
 
 	// firstSessionValues holds the first value of each session field in a conversation file.
 	firstSessionValues sessionValues

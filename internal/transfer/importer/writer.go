@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -46,6 +47,8 @@ type writer struct {
 	progress          *Progress
 	reportWarning     func(format string, arguments ...any)
 	continuesSessions bool
+	// omitsTimes is shared by all writers.
+	omitsTimes *atomic.Bool
 	// matchedVersions holds, by session hash, the last version that is known to have the history of the input.
 	matchedVersions map[keyspace.SessionHash]uint64
 	// writtenVersions holds, by session hash, the version of this import's last commit.
@@ -57,7 +60,9 @@ type writer struct {
 	// The last known head of sessionID. A missing session has version 0.
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
-	metadata                       []byte
+	state                          sessionState
+	// writtenTime is the original time of the last commit.
+	writtenTime int64
 	// isResuming is set if the last session whose head was loaded existed.
 	isResuming bool
 }
@@ -69,7 +74,7 @@ func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
 		// Assuming a new session saves a round trip; a conflict corrects it. A resumed import finds
 		// long sequences of existing sessions.
 		w.sessionID, w.version, w.firstIndex, w.nextIndex = c.sessionID, 0, 0, 0
-		w.metadata = nil
+		w.state = sessionState{}
 		if c.firstIndex > 0 || w.isResuming || c.unnumberedID != "" {
 			if err := w.loadHead(ctx); err != nil {
 				return err
@@ -81,7 +86,9 @@ func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
 	}
 	for {
 		err := w.appendMissing(ctx, c)
-		if !errors.Is(err, client.ErrVersionConflict) {
+		// A closed session refuses messages before it compares the version.
+		isUnexpectedlyClosed := errors.Is(err, client.ErrSessionClosed) && !w.state.isClosed
+		if !errors.Is(err, client.ErrVersionConflict) && !isUnexpectedlyClosed {
 			return err
 		}
 		if err := w.loadHead(ctx); err != nil {
@@ -114,7 +121,7 @@ func (w *writer) loadHead(ctx context.Context) error {
 		return err
 	}
 	w.version, w.firstIndex, w.nextIndex = head.GetVersion(), head.GetFirstIndex(), head.GetNextIndex()
-	w.metadata = head.GetMetadata()
+	w.state = getSessionState(head)
 	w.isResuming = err == nil
 	return nil
 }
@@ -135,8 +142,11 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 	case w.nextIndex < c.firstIndex || w.hasOnlyPadding(c):
 		err = w.commitAfterPadding(ctx, c)
 	case len(missing) == 0 && w.version != 0:
+	case w.state.isClosed:
+		err = fmt.Errorf("%w: it is closed at index %d; delete the session or use another prefix",
+			errMismatch, w.nextIndex)
 	case w.hasInputHistory():
-		err = w.commit(ctx, &client.CommitRequest{Messages: missing, Metadata: w.getMissingMetadata(c)})
+		err = w.commitMessages(ctx, c)
 	default:
 		err = fmt.Errorf(
 			"%w: they have no message in common before index %d, so their histories may differ; delete the "+
@@ -144,7 +154,7 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 			errMismatch, w.nextIndex)
 	}
 	if err == nil {
-		err = w.completeMetadata(ctx, c)
+		err = w.completeState(ctx, c)
 	}
 	if err != nil {
 		return err
@@ -175,27 +185,25 @@ func (w *writer) hasOnlyPadding(c *chunk) bool {
 	return lastPaddingCount+uint64(len(c.messages)) > backend.MaxMessageCount
 }
 
-// getMissingMetadata returns nil if the session has metadata, because an import removes nothing.
-func (w *writer) getMissingMetadata(c *chunk) []byte {
-	if len(w.metadata) > 0 {
-		return nil
+// commitMessages appends the messages of c after the session's end. A commit has one time, so each exported commit
+// needs its own. The state of c is atomic with the last messages, so that an interrupted import cannot omit it.
+func (w *writer) commitMessages(ctx context.Context, c *chunk) error {
+	for _, exported := range c.listCommits(w.omitsTimes.Load()) {
+		if exported.nextIndex <= w.nextIndex && w.version != 0 {
+			continue
+		}
+		request := &client.CommitRequest{
+			Messages:     c.messages[w.nextIndex-c.firstIndex : exported.nextIndex-c.firstIndex],
+			OriginalTime: exported.commitTime,
+		}
+		if exported.nextIndex == c.getNextIndex() {
+			w.addMissingState(c, request)
+		}
+		if err := w.commit(ctx, request); err != nil {
+			return err
+		}
 	}
-	return c.metadata
-}
-
-// completeMetadata sets the metadata of c if no commit of its messages has done so. Any commit of another
-// writer may have cleared it, so only this import's own version gets it, unless the input continues the session.
-func (w *writer) completeMetadata(ctx context.Context, c *chunk) error {
-	if c.metadata == nil || bytes.Equal(c.metadata, w.metadata) {
-		return nil
-	}
-	isInputNewer := w.continuesSessions || w.writtenVersions[keyspace.HashSessionID(w.sessionID)] == w.version
-	if len(w.metadata) > 0 || w.nextIndex != c.getNextIndex() || !isInputNewer {
-		w.reportWarning("%s: session %q keeps its current metadata, which differs from that of the input",
-			c.location, c.sessionID)
-		return nil
-	}
-	return w.commit(ctx, &client.CommitRequest{Metadata: c.metadata})
+	return nil
 }
 
 // hasInputHistory reports whether the session never had a message, or this import has compared or written the end of
@@ -232,7 +240,8 @@ func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
 		request := &client.CommitRequest{Messages: make([][]byte, count), TrimBefore: new(w.nextIndex + count)}
 		if c.getNextIndex()-w.nextIndex <= backend.MaxMessageCount {
 			request.Messages = append(request.Messages, c.messages...)
-			request.Metadata = w.getMissingMetadata(c)
+			w.addMissingState(c, request)
+			request.OriginalTime = c.listCommits(false)[0].commitTime
 		}
 		if err := w.commit(ctx, request); err != nil {
 			return err
@@ -268,17 +277,26 @@ func (w *writer) compareExisting(ctx context.Context, c *chunk, endIndex uint64)
 
 func (w *writer) commit(ctx context.Context, request *client.CommitRequest) error {
 	request.SessionId, request.ExpectedVersion = w.sessionID, new(w.version)
+	if w.omitsTimes.Load() {
+		request.OriginalTime = 0
+	}
 	response, err := w.cluster.Commit(ctx, request)
+	if backend.IsUnfinalizedError(err) && request.OriginalTime != 0 {
+		if !w.omitsTimes.Swap(true) {
+			w.reportWarning("the commits get new times, because the cluster cannot store the original ones; %s",
+				backend.FinalizationAdvice)
+		}
+		return w.commit(ctx, request)
+	}
 	if err != nil {
 		return err
 	}
 	if w.version == 0 {
 		w.progress.CreatedSessionCount.Add(1)
 	}
-	if request.Metadata != nil {
-		w.metadata = request.Metadata
-	}
+	w.state.applyRequest(request)
 	w.version, w.nextIndex = response.Version, response.NextIndex
+	w.writtenTime = request.OriginalTime
 	w.writtenVersions[keyspace.HashSessionID(w.sessionID)] = w.version
 	w.matchedVersions[keyspace.HashSessionID(w.sessionID)] = w.version
 	return nil

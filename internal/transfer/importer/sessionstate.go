@@ -1,0 +1,69 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/keyspace"
+)
+
+// sessionState is what the last line of an exported session has besides its commit.
+type sessionState struct {
+	metadata        []byte
+	isClosed        bool
+	ttlMilliseconds uint64
+}
+
+// getSessionState accepts nil.
+func getSessionState(head *client.StatResponse) sessionState {
+	return sessionState{head.GetMetadata(), head.GetClosed(), head.GetTtlMs()}
+}
+
+func (s *sessionState) applyRequest(request *client.CommitRequest) {
+	if request.Metadata != nil {
+		s.metadata = request.Metadata
+	}
+	if request.TtlMs != nil {
+		s.ttlMilliseconds = *request.TtlMs
+	}
+	s.isClosed = s.isClosed || request.Close
+}
+
+// addMissingState sets each part of the state of c that the session lacks, and reports whether there is one. An import
+// replaces nothing.
+func (w *writer) addMissingState(c *chunk, request *client.CommitRequest) bool {
+	if len(w.state.metadata) == 0 {
+		request.Metadata = c.metadata
+	}
+	if w.state.ttlMilliseconds == 0 && c.ttlMilliseconds != 0 {
+		request.TtlMs = new(c.ttlMilliseconds)
+	}
+	request.Close = c.isClosed && !w.state.isClosed
+	return request.Metadata != nil || request.TtlMs != nil || request.Close
+}
+
+// completeState sets the state and the last time of c if no commit of its messages has done so. Any commit of another
+// writer may have cleared the state, so only this import's own version gets it, unless the input continues the session.
+func (w *writer) completeState(ctx context.Context, c *chunk) error {
+	commits := c.listCommits(w.omitsTimes.Load())
+	isOwnVersion := w.writtenVersions[keyspace.HashSessionID(w.sessionID)] == w.version
+	request := &client.CommitRequest{OriginalTime: commits[len(commits)-1].commitTime}
+	lacksTime := isOwnVersion && request.OriginalTime != 0 && request.OriginalTime != w.writtenTime
+	if (isOwnVersion || w.continuesSessions) && w.nextIndex == c.getNextIndex() &&
+		(w.addMissingState(c, request) || lacksTime) {
+		if err := w.commit(ctx, request); err != nil {
+			return err
+		}
+	}
+	reportDifference := func(isDifferent bool, name string) {
+		if isDifferent {
+			w.reportWarning("%s: session %q keeps its current %s, which differs from that of the input",
+				c.location, c.sessionID, name)
+		}
+	}
+	reportDifference(c.metadata != nil && !bytes.Equal(c.metadata, w.state.metadata), "metadata")
+	reportDifference(c.ttlMilliseconds != 0 && c.ttlMilliseconds != w.state.ttlMilliseconds, "TTL")
+	reportDifference(c.isClosed && !w.state.isClosed, "open state")
+	return nil
+}
