@@ -46,6 +46,9 @@ type stateKey struct {
 	// earliestTime precedes every later effect. Only an expiration raises it.
 	earliestTime int64
 	exportCount  int
+	// versionedCount counts the applied events that require a version, and remainingVersionCount those that require the
+	// current one and are not applied yet.
+	versionedCount, remainingVersionCount int
 	// uncertainRunLength counts the uncertain writes since the last other write.
 	uncertainRunLength int
 	// hasEnded is set after the last certain event. The remaining uncertain writes never took effect.
@@ -177,6 +180,9 @@ func (s *sessionState) applyCommit(commit *event) bool {
 		s.firstIndex, s.nextIndex = min(s.firstIndex, *request.TruncateFrom), *request.TruncateFrom
 	}
 	if commit.observedFirstIndex != nil && *commit.observedFirstIndex != s.nextIndex {
+		return false
+	}
+	if commit.previousDigest != nil && (s.lastMessage == nil || s.lastMessage.digest != *commit.previousDigest) {
 		return false
 	}
 	s.exists, s.version = true, versionBound{s.version.value + 1, false}

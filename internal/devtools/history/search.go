@@ -18,6 +18,9 @@ const shortSearchDivisor = 36
 // maxRefusalOverlap is the number of concurrent refusals whose subsets a search can afford.
 const maxRefusalOverlap = 12
 
+// maxStateCount ends a search before the states that it remembers take more than about 2 GB.
+const maxStateCount = 3_000_000
+
 // evidenceCount is the number of events that a failed search reports on each side of its end.
 const evidenceCount = 8
 
@@ -25,11 +28,13 @@ const evidenceCount = 8
 type search struct {
 	uncertainRunLimit int
 	remainingSteps    int
+	stateCount        int
 }
 
 // checkModel checks linearizability, and then that each export shows a state of that order.
 func (s *sessionHistory) checkModel(stepLimit int) {
 	events := slices.DeleteFunc(slices.Clone(s.events), func(e *event) bool { return !e.constrainsState() })
+	rankByVersion(events)
 	isValid, isDecided := findOrder(events, stepLimit)
 	if isValid {
 		return
@@ -60,6 +65,32 @@ func (e *event) constrainsState() bool {
 	}
 	return isWriterError(e.Error) ||
 		e.Error == errorInvalid && (e.Request.TruncateFrom != nil || e.Request.TrimBefore != nil)
+}
+
+// rankByVersion lets a search apply the events that show a version in the order of their versions, which only ascend.
+// It would otherwise try all subsets of the uncertain writes after each wrong choice among concurrent events.
+func rankByVersion(events []*event) {
+	var versions []uint64
+	for _, e := range events {
+		if e.Result.Version != 0 {
+			versions = append(versions, e.Result.Version)
+		}
+	}
+	slices.Sort(versions)
+	for _, e := range events {
+		e.lowerVersionCount, _ = slices.BinarySearch(versions, e.Result.Version)
+		e.coveredVersionCount, _ = slices.BinarySearch(versions, e.Result.Version+1)
+	}
+}
+
+// advanceVersionRank reports whether e, which has led from previous to s, leaves no event with a past version.
+func (s *sessionState) advanceVersionRank(e *event, previous *sessionState) bool {
+	if e.coveredVersionCount == 0 {
+		return s.remainingVersionCount == 0 || s.exists && s.version == previous.version
+	}
+	s.versionedCount++
+	s.remainingVersionCount = e.coveredVersionCount - s.versionedCount
+	return s.versionedCount > e.lowerVersionCount
 }
 
 // findOrder starts with short searches, because exhausting a restricted search can cost far more than
@@ -152,8 +183,12 @@ func (s *search) stepState(previous, input, _ any) (bool, any) {
 	} else if e.isApplied() {
 		state.uncertainRunLength = 0
 	}
-	if state.uncertainRunLength > s.uncertainRunLimit || !state.applyEvent(e) {
+	if state.uncertainRunLength > s.uncertainRunLimit || !state.applyEvent(e) ||
+		!state.advanceVersionRank(e, previous.(*sessionState)) {
 		return false, nil
+	}
+	if s.stateCount++; s.stateCount == maxStateCount {
+		s.remainingSteps = 0
 	}
 	return true, new(state)
 }

@@ -134,3 +134,24 @@ func TestObservedCommitsNeedNoSearchOfTheirOrders(t *testing.T) {
 		t.Fatal(violations[0])
 	}
 }
+
+func TestLostCommitsAreNotTriedAsPaddingOfObservedOnes(t *testing.T) {
+	var b builder
+	b.addCommit(1, 0, 1)
+	for digest := range uint64(30) {
+		b.addFailedCommit(errorUnknown, 100+digest)
+	}
+	messages := []uint64{1, 2}
+	for digest := range uint64(20) {
+		b.addFailedCommit(errorUnknown, 200+digest)
+		messages = append(messages, 200+digest)
+	}
+	// The acknowledged commit is called after the others, which can therefore take its index first.
+	b.addFailedCommit(errorUnknown).Request.Metadata = new(uint64(7))
+	b.add(KindStat, Request{}, "", Result{Version: 2, NextIndex: 1, Metadata: 7})
+	b.addCommit(100, 1, 2)
+	b.addRead(200, 0, messages...)
+	if violations := Check(b.operations, Options{StepLimit: 100_000}); len(violations) > 0 {
+		t.Fatal(violations[0])
+	}
+}

@@ -20,6 +20,11 @@ type event struct {
 	// observedFirstIndex is nil, or where a read shows the commit. The search skips every order that would place it
 	// elsewhere.
 	observedFirstIndex *uint64
+	// previousDigest is nil, or that of the message which an observation shows directly before the commit's first.
+	previousDigest *uint64
+	// These count the events that require a lower version than this one, and at most its version. The second is 0 if
+	// the event requires none.
+	lowerVersionCount, coveredVersionCount int
 	// expiredCommit is nil unless the event is the expiration of the TTL that this commit has set.
 	expiredCommit *event
 	// isCommitIDShared marks a write whose commit ID another event also has.
@@ -216,8 +221,12 @@ func (s *sessionHistory) indexMessages() {
 		}
 	}
 	for _, observer := range s.events {
-		for _, message := range observer.getObservedMessages() {
+		messages := observer.getObservedMessages()
+		for position, message := range messages {
 			commit := s.sources[message.digest].commit
+			if commit != nil && position > 0 && s.sources[message.digest].offset == 0 {
+				commit.previousDigest = &messages[position-1].digest
+			}
 			if commit != nil && commit.Error == errorUnknown &&
 				(!commit.isObserved || observer.ReturnTime < commit.ReturnTime) {
 				commit.isObserved, commit.ReturnTime = true, max(commit.CallTime, observer.ReturnTime)
