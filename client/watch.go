@@ -6,7 +6,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/router"
 )
 
@@ -61,7 +60,7 @@ func (c *Client) watchPages(
 		watch := c.router.Watch(position)
 		defer watch.Close()
 		for !watch.Position.IsFinished {
-			page, isNew, err := watch.NextPage(ctx, sched.NoTimeout)
+			page, isNew, err := watch.NextPage(ctx)
 			if err != nil {
 				yield(nil, err)
 				return

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
@@ -22,21 +21,25 @@ type Watch struct {
 
 	read         ReadFunction
 	subscription *Subscription
-	hasPush      sched.Signal
+	notify       func()
+	// hasPush is nil for a result of NewWatch.
+	hasPush sched.Signal
 	// isBehind is set while the pages are too large for the connection that carries the pushes.
 	isBehind bool
 	// needsLongPoll is set while the node answers without a subscription, as one of release 0.4.0 does.
 	needsLongPoll bool
 }
 
-// NewWatch returns a Watch that starts at position.
-func NewWatch(runtime sched.Runtime, position readcursor.Position, read ReadFunction) *Watch {
-	return &Watch{Position: position, read: read, hasPush: runtime.NewSignal()}
+// NewWatch returns a Watch for a caller that uses ReadPage and TakePushedPage itself. notify is passed to
+// Subscription.SetNotify.
+func NewWatch(position readcursor.Position, read ReadFunction, notify func()) *Watch {
+	return &Watch{Position: position, read: read, notify: notify}
 }
 
 // Watch returns a Watch whose reads pass through r.
 func (r *Router) Watch(position readcursor.Position) *Watch {
-	return NewWatch(r.dispatcher.runtime, position, r.readForWatch)
+	hasPush := r.dispatcher.runtime.NewSignal()
+	return &Watch{Position: position, read: r.readForWatch, notify: hasPush.Notify, hasPush: hasPush}
 }
 
 func (r *Router) readForWatch(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, *Subscription, error) {
@@ -56,30 +59,40 @@ func (r *Router) readForWatch(ctx context.Context, request *pb.ReadRequest) (*pb
 	return page, subscription, err
 }
 
-// NextPage returns the next page, and whether it has anything for the caller. The page of a missing session has version
-// 0. It returns none if the subscription has had no push for idleTimeout, which may be sched.NoTimeout. It must not be
-// called once Position.IsFinished is set.
-func (w *Watch) NextPage(ctx context.Context, idleTimeout time.Duration) (_ *pb.ReadResponse, isNew bool, _ error) {
+// NextPage waits for the next page, and reports whether it has anything for the caller. The page of a missing session
+// has version 0. There is no page once Position.IsFinished is set.
+func (w *Watch) NextPage(ctx context.Context) (_ *pb.ReadResponse, isNew bool, _ error) {
 	for ctx.Err() == nil {
-		push, hasPush, isEnded := w.subscription.TakePush()
-		if hasPush {
-			isNew, err := w.Position.AdvanceWatch(push.Read)
-			return push.Read, isNew, err
+		page, isNew, isEnded, err := w.TakePushedPage()
+		if page != nil {
+			return page, isNew, err
 		} else if isEnded {
 			break
-		} else if !w.hasPush.Wait(ctx, idleTimeout) && ctx.Err() == nil {
-			return nil, false, nil
 		}
+		w.hasPush.Wait(ctx, sched.NoTimeout)
 	}
-	page, err := w.readPage(ctx) // It also reports the end of ctx.
-	if err != nil {
-		return nil, false, err
+	return w.ReadPage(ctx) // It also reports the end of ctx.
+}
+
+// TakePushedPage is NextPage without a wait. If it has no page, isEnded reports whether ReadPage must follow.
+func (w *Watch) TakePushedPage() (_ *pb.ReadResponse, isNew, isEnded bool, err error) {
+	push, hasPush, isEnded := w.subscription.TakePush()
+	if hasPush {
+		isNew, err = w.Position.AdvanceWatch(push.Read)
 	}
-	isNew, err = w.Position.AdvanceWatch(page)
+	return push.Read, isNew, isEnded, err
+}
+
+// ReadPage is NextPage by a read, which replaces the subscription.
+func (w *Watch) ReadPage(ctx context.Context) (_ *pb.ReadResponse, isNew bool, _ error) {
+	page, err := w.sendRead(ctx)
+	if err == nil {
+		isNew, err = w.Position.AdvanceWatch(page)
+	}
 	return page, isNew, err
 }
 
-func (w *Watch) readPage(ctx context.Context) (page *pb.ReadResponse, err error) {
+func (w *Watch) sendRead(ctx context.Context) (page *pb.ReadResponse, err error) {
 	w.Close()
 	request := w.Position.Request.CloneVT()
 	if !w.isBehind {
@@ -93,11 +106,11 @@ func (w *Watch) readPage(ctx context.Context) (page *pb.ReadResponse, err error)
 	details, _ := errors.AsType[*pb.Error](err)
 	if details.GetRequiredSize() > 0 && !w.isBehind {
 		w.isBehind, w.needsLongPoll = true, false
-		return w.readPage(ctx)
+		return w.sendRead(ctx)
 	} else if hasCode(details, pb.ErrorCode_ERROR_CODE_NOT_FOUND) {
 		page, err = new(pb.ReadResponse), nil
 	}
-	w.subscription.SetNotify(w.hasPush.Notify)
+	w.subscription.SetNotify(w.notify)
 	w.needsLongPoll = !w.isBehind && w.subscription == nil && !page.GetHasMore()
 	w.isBehind = page.GetHasMore()
 	return page, err

@@ -89,7 +89,7 @@ func (w *sessionWatcher) runWatch(ctx context.Context, c *client) {
 	watch, call := c.getRouter().Watch(position), c.startCall()
 	defer watch.Close()
 	for !watch.Position.IsFinished {
-		page, _, err := watch.NextPage(ctx, sched.NoTimeout)
+		page, _, err := watch.NextPage(ctx)
 		if errors.Is(err, readcursor.ErrHistoryChanged) {
 			c.countEvent("changed history of a watch")
 			w.cursor, w.mirror = "", history.SessionMirror{}

@@ -10,7 +10,6 @@ import (
 	"github.com/qcommit/qcommit/internal/api/readcursor"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/frontend/routing"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -195,7 +194,7 @@ func (s *scenario) readAfterCursor(w *sessionWatcher) *pb.ReadResponse {
 	_ = position.ApplyCursor(w.cursor) // The cursor is that of a page.
 	watch := s.getRouter().Watch(position)
 	defer watch.Close()
-	page, _, err := watch.NextPage(context.Background(), sched.NoTimeout)
+	page, _, err := watch.NextPage(context.Background())
 	if err != nil {
 		return nil
 	}

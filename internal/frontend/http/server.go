@@ -42,13 +42,14 @@ type Server struct {
 	connections *sockets.Set
 	routes      map[string]httpRoute
 	activity    *activityMeter
+	pushWorkers pushWorkers
 	http        *http.Server
 }
 
 // NewServer returns a Server that is not yet serving.
 func NewServer(pipeline *frontend.Pipeline, connections *sockets.Set, options Options) *Server {
 	s := &Server{options: options, pipeline: pipeline, connections: connections, activity: newActivityMeter(time.Now())}
-	s.routes = s.newHTTPRoutes()
+	s.routes, s.pushWorkers.maxCount = s.newHTTPRoutes(), max(1, pipeline.Options.CoreCount/2)
 	s.http = &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			connection := getConnection(request.Context())

@@ -40,8 +40,7 @@ type eventStream struct {
 	// principal is nil until the first successful authentication, which holds until authenticationEnd.
 	principal         *security.Principal
 	authenticationEnd time.Time
-	// The write deadline was last extended at deadlineTime.
-	lastSendTime, deadlineTime time.Time
+	lastSendTime      time.Time
 }
 
 // serveWatch answers only an invalid or denied request with an HTTP error. Every other failure is an event, because
@@ -154,6 +153,15 @@ func (e *eventStream) sendEvents(events []byte) error {
 	return e.sendText(events)
 }
 
+// writeEvents is sendEvents for a connection that does not block.
+func (e *eventStream) writeEvents(events []byte) error {
+	if denial := e.authorizeCaller(); denial != nil {
+		return denial
+	}
+	_, err := e.writer.Write(events)
+	return e.finishWrite(err)
+}
+
 // appendProtobufData completes an event.
 func appendProtobufData(event []byte, page backend.Message) []byte {
 	buffer := grpcwire.BufferPool.Get(page.SizeVT())
@@ -179,14 +187,12 @@ func (e *eventStream) sendFinalEvent(cause error) {
 	_ = e.sendText(event) // The stream ends in either case.
 }
 
-// sendText extends the write deadline only now and then, because that changes a timer.
-func (e *eventStream) sendText(text []byte) (err error) {
+func (e *eventStream) sendText(text []byte) error {
+	return e.finishWrite(e.server.writeChunks(e.writer, text))
+}
+
+func (e *eventStream) finishWrite(err error) error {
 	e.lastSendTime = time.Now()
-	if len(text) > frontend.TransferChunkSize || e.lastSendTime.Sub(e.deadlineTime) > e.getHeartbeatInterval()/4 {
-		e.deadlineTime, err = e.lastSendTime, e.server.writeChunks(e.writer, text)
-	} else {
-		_, err = e.writer.Write(text)
-	}
 	if err != nil || http.NewResponseController(e.writer).Flush() != nil {
 		return errClientDisconnected
 	}

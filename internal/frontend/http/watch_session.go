@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/readcursor"
 	"github.com/qcommit/qcommit/internal/frontend"
 	"github.com/qcommit/qcommit/internal/frontend/report"
+	"github.com/qcommit/qcommit/internal/frontend/sockets"
 	"github.com/qcommit/qcommit/internal/platform/bulk"
 	"github.com/qcommit/qcommit/internal/router"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -29,20 +30,24 @@ type sessionReader struct {
 func (e *eventStream) sendSessionPages(ctx context.Context) error {
 	reader := &sessionReader{stream: e}
 	defer reader.releasePage()
-	watch := router.NewWatch(e.server.pipeline.Options.Runtime, e.position, reader.readPage)
+	socket, err := sockets.NewNonblockingWriter(e.connection)
+	if err != nil {
+		return errClientDisconnected
+	}
+	sender := &pushSender{stream: e, socket: socket, wakeOwner: e.server.pipeline.Options.Runtime.NewSignal()}
+	watch := router.NewWatch(e.position, reader.readPage, sender.schedule)
 	defer watch.Close()
+	sender.watch = watch
 	// The first page is sent even without messages, and for a missing session. Otherwise a client with last_count
 	// would have no cursor, and would skip what is committed while it reconnects.
 	for isFirst := true; !watch.Position.IsFinished; isFirst = false {
-		page, isNew, err := watch.NextPage(ctx, e.getHeartbeatDelay())
-		switch {
-		case err != nil:
-		case isNew || isFirst:
+		page, isNew, err := watch.ReadPage(ctx)
+		if err == nil && (isNew || isFirst) {
 			err = e.sendPage(page)
-		case e.getHeartbeatDelay() == 0:
-			err = e.sendHeartbeat()
 		}
-		reader.releasePage()
+		if reader.releasePage(); err == nil && !watch.Position.IsFinished {
+			err = sender.serveSubscription(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -103,24 +108,14 @@ func (e *eventStream) startHeartbeats(cancelRead func()) (stop func() error) {
 	}
 }
 
-func (e *eventStream) sendPage(page *pb.ReadResponse) error {
+func (e *eventStream) sendPage(page *pb.ReadResponse) (err error) {
 	buffer := grpcwire.BufferPool.Get(estimateJSONSize(page))
 	defer grpcwire.BufferPool.Put(buffer)
-	appendEvents := e.appendEvents
-	if len(*buffer) > maxEventMessagesSize {
-		appendEvents = e.appendLargeEvents
-	}
-	events, err := appendEvents((*buffer)[:0], page)
-	if err != nil {
+	var events []byte
+	if bulk.RunIfLarge(len(*buffer), func() { events, err = e.appendEvents((*buffer)[:0], page) }); err != nil {
 		return err
 	}
 	return e.sendEvents(events)
-}
-
-// appendLargeEvents is separate because its closure allocates.
-func (e *eventStream) appendLargeEvents(events []byte, page *pb.ReadResponse) (_ []byte, err error) {
-	bulk.RunIfLarge(cap(events), func() { events, err = e.appendEvents(events, page) })
-	return events, err
 }
 
 func (e *eventStream) appendEvents(events []byte, page *pb.ReadResponse) (_ []byte, err error) {

@@ -145,14 +145,18 @@ func (b *memoryBackend) Read(ctx context.Context, request *pb.ReadRequest) (resp
 		}
 	}
 	b.update(func() {
-		response = b.sessions[request.SessionId]
+		response = copyPage(b.sessions[request.SessionId])
 		if b.refusal != nil {
 			response, err = nil, b.refusal
 		} else if response == nil {
 			err = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no session")
 		}
 	})
-	return copyPage(response), err
+	if response != nil && response.RewriteVersion != 0 && request.GetFromIndex() > response.FirstIndex {
+		response.Messages = response.Messages[request.GetFromIndex()-response.FirstIndex:]
+		response.FirstIndex, response.CommitTimes = request.GetFromIndex(), nil
+	}
+	return response, err
 }
 
 // copyPage returns a page that the caller owns, as that of a real backend. It shares the messages.

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"bufio"
+	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -62,6 +65,43 @@ func TestRevocationEndsSubscriptions(t *testing.T) {
 		}
 	}
 	f.waitUntilReleased(t)
+}
+
+// The commits exceed the socket's buffers and the subscription's queue while the client does not read.
+func TestSlowEventStreamHasNoGap(t *testing.T) {
+	const commitCount = 2000
+	f := startSecuredFixtureWith(t, fixtureOptions{StallTimeout: time.Minute})
+	message := `"` + strings.Repeat("a", 5000) + `"`
+	f.backend.update(func() { f.backend.sessions["t/a"] = &pb.ReadResponse{Version: 1, RewriteVersion: 1} })
+	lines := bufio.NewScanner(f.openEventStream(f.getWatchPath("t/a", 0)))
+	for nextIndex, isFirst := uint64(0), true; nextIndex < commitCount; {
+		if !lines.Scan() || strings.HasPrefix(lines.Text(), "event:") {
+			t.Fatalf("the stream ends at index %d with %q, %v", nextIndex, lines.Text(), lines.Err())
+		}
+		data, isData := strings.CutPrefix(lines.Text(), "data: ")
+		if !isData {
+			continue
+		}
+		var page struct {
+			Messages   []json.RawMessage
+			FirstIndex uint64 `json:"first_index"`
+		}
+		requireNoError(t, json.Unmarshal([]byte(data), &page))
+		if page.FirstIndex != nextIndex {
+			t.Fatalf("first_index = %d; expected %d", page.FirstIndex, nextIndex)
+		}
+		nextIndex += uint64(len(page.Messages))
+		for index := uint64(0); isFirst && index < commitCount; index++ {
+			f.backend.update(func() {
+				stored := f.backend.sessions["t/a"]
+				stored.Messages = append(stored.Messages, []byte(message))
+				stored.Version, stored.NextIndex = index+2, index+1
+			})
+			f.publishAppend("t/a", index, message)
+			time.Sleep(50 * time.Microsecond) // The queue must not overflow before the socket is full.
+		}
+		isFirst = false
+	}
 }
 
 func TestSubscriptionIsRefusedWithoutMemory(t *testing.T) {

@@ -32,6 +32,8 @@ type Connection struct {
 	isStallCounted atomic.Bool
 	// uploads has each *upload in the request memory as a key. Each counts as a transfer of input.
 	uploads sync.Map
+	// nonblocking is nil while Write may block.
+	nonblocking atomic.Pointer[NonblockingWriter]
 }
 
 // Progress detects that one direction of a connection has stalled while the node waits for it.
@@ -124,6 +126,9 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 
 // Write implements net.Conn.
 func (c *Connection) Write(data []byte) (int, error) {
+	if writer := c.nonblocking.Load(); writer != nil {
+		return writer.write(data)
+	}
 	writtenSize := 0
 	for chunk := range slices.Chunk(data, progressChunkSize) {
 		size, err := c.Conn.Write(chunk)
