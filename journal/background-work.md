@@ -83,3 +83,24 @@ scrub also kept their full pace beside a catch-up.
 It replaced the drain pacer, the scrub's two pacers and the catch-up minimum. The limit is per sender, so a node that returns to
 many different leaders still gets 4 MiB/s from each. Spills, table merges, the archiver and the cache fill run one at a time per node,
 and keep their own rates. Index downloads and `MinRate` still apply per job. The effect on latency was not measured.
+
+## CPU per commit at 100,000 commits/s
+
+Profiles of `fleet` on 3 nodes of 4 cores and tmpfs, in us per commit over all nodes. The columns differ in their load, so only large differences count.
+
+| Work | Before, at 60,000/s with 120,000 sessions | After, at 100,000/s with 600,000 |
+| --- | --: | --: |
+| Copy to the disk cache | 15.4, of which 10.5 are writes to tmpfs | 3.0 |
+| Flush | 3.4 | 2.2 |
+| Sending uploads | 1.8 | 1.3, with those of merges |
+| Merges | None in the window | 2.3, and 0.9 for verification in another run |
+| Adding records to memtables | 1.5 | 0.9 |
+| Reads of flushed commits | 6.3 | 9.6 |
+| The whole nodes | 130 | 82, with the changes to the commit path |
+
+- Most of the gain is that followers do not copy at this load (cache.md).
+- A flush and a copy follow each session's chain of records, one cache miss after another. Walking 32 chains at once lowers that from 0.36 to 0.19 us for small commits, and from
+  0.58 to 0.45 for those of 1.2 KB (`BenchmarkChanges`).
+- Wrong guess: that checksums, signing and HTTP matter. An upload is almost only the kernel's copy to the socket.
+- Reads are now the largest item. The tail of a slow session has one extent per flush, each with a search of 3 us in that run's index and a read of the disk cache. That read takes 7 us on tmpfs,
+  and 28 us of CPU with direct I/O on the virtual disk. Not tried: taking all older extents from the cache's own index, without searching their runs.

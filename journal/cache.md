@@ -114,3 +114,22 @@ The year benchmark reported 4 to 5 GETs for a session of 1 MB, where `51fb73e` h
 sessions now span 190 flushes instead of 4 (years-of-data.md). `BenchmarkPolicy` gives the same counts for `51fb73e` and today's code: a
 p50 and p90 of 2 and 3 for sessions of 170 s, and of 3 and 6 for 30 minutes. Fewer GETs need more than 3 uploads per byte, or the
 fan-in of 32 that compaction-policy.md rejected.
+
+## 600,000 live sessions, and 100,000 commits/s
+
+At 40,000 commits/s, 600,000 live sessions caused 2,575 GETs/s, because the index was fixed at 64 MiB. Above an inflow of 150 MiB/s no replica filled the cache, which caused 3,300.
+
+- The index now takes up to half of the memory that the node's other allowances leave. On the Go heap it would have taken the room of garbage and multiplied the collections, so its
+  slabs are mapped, and a chained table with linear hashing replaces the Go map.
+- Leaders always fill. Copying a commit costs about 3 us, and a GET over 100. Only followers yield to a high inflow or a congestion, which removes two thirds of the writes. A
+  failover at such a load still starts with a cold cache. The threshold stays a constant: no measurement of the disk was tried.
+- Merges and the verification of their outputs then made all GETs: 225/s at 100,000 commits/s. A merge needs one per input run and batch, so it takes batches of 64 MiB if memory is spare,
+  and both fetch up to 8 MiB at once instead of 2.
+
+`fleet` with 600,000 sessions on 3 nodes of 4 cores and tmpfs, in one window of 30 to 33 s each. The machine was shared, so these runs say nothing about latency.
+
+| Commits/s | GETs/s | Of those, by reads in the whole window |
+| --: | --: | --: |
+| 40,000 | 21 | 0 |
+| 100,000, before the larger batches | 225 | 2 |
+| 100,000 | 75, without a verification in the window, which adds about 15 | 1 |
