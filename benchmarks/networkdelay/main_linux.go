@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,8 +20,9 @@ import (
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
-// isolatedVariable is set once the process runs in its own network namespace.
-const isolatedVariable = "NETWORK_DELAY_IS_ISOLATED"
+// commandCPUsVariable is set once the process runs in its own network namespace, and on the CPUs of the relays. It has
+// the CPUs that the process had before.
+const commandCPUsVariable = "NETWORK_DELAY_COMMAND_CPUS"
 
 func main() {
 	log.SetFlags(0)
@@ -36,21 +38,35 @@ func main() {
 		log.Fatalf("--round-trip is %v; expected at least 0", *roundTrip)
 	case pflag.NArg() == 0:
 		log.Fatal("the command is missing; expected networkdelay [flags] -- COMMAND...")
-	case os.Getenv(isolatedVariable) == "":
-		unshare := []string{"env", isolatedVariable + "=1", "unshare", "--map-root-user", "--net"}
-		log.Fatal(syscall.Exec("/usr/bin/env", slices.Concat(unshare, os.Args), os.Environ()))
+	case os.Getenv(commandCPUsVariable) == "":
+		log.Fatal(restartInNamespace(*cpuList))
 	}
 	histograms := make([]latenessHistogram, len(cpus))
-	if err := startRelays(cpus, *roundTrip/2, histograms); err != nil {
+	if err := startRelays(*roundTrip/2, histograms); err != nil {
 		log.Fatal(err)
 	}
-	err = runCommand(pflag.Args())
+	err = runCommand(append([]string{"taskset", "--cpu-list", os.Getenv(commandCPUsVariable)}, pflag.Args()...))
 	log.Print(describeLateness(histograms))
 	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		os.Exit(exit.ExitCode())
 	} else if err != nil {
 		log.Fatal(err)
 	}
+}
+
+// restartInNamespace pins the whole process, so that none of its threads disturbs the measured programs. A relay that
+// is locked to a pinned thread would also stall for up to milliseconds whenever the Go runtime preempts it.
+func restartInNamespace(relayCPUs string) error {
+	status, err := os.ReadFile("/proc/self/status")
+	if err != nil {
+		return err
+	}
+	_, rest, _ := strings.Cut(string(status), "Cpus_allowed_list:")
+	prefix := []string{
+		"env", commandCPUsVariable + "=" + strings.Fields(rest)[0], "taskset", "--cpu-list", relayCPUs,
+		"unshare", "--map-root-user", "--net",
+	}
+	return syscall.Exec("/usr/bin/env", slices.Concat(prefix, os.Args), os.Environ())
 }
 
 // runCommand forwards signals instead of exiting, because the command needs the relays until it has shut down.

@@ -2,12 +2,12 @@ package main
 
 import (
 	"bytes"
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"log"
 	"os/exec"
-	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,17 +28,17 @@ const (
 		ip rule delete priority 0`
 )
 
-// startRelays creates a TUN device with one queue for each of cpus, and routes the loopback traffic through it. The
-// kernel assigns each connection to one queue, so its packets stay in order. histograms has one element per CPU.
-func startRelays(cpus []int, delay time.Duration, histograms []latenessHistogram) error {
-	for index, cpu := range cpus {
+// startRelays creates a TUN device with one queue and one relay for each of histograms, and routes the loopback traffic
+// through it. The kernel assigns each connection to one queue, so its packets stay in order.
+func startRelays(delay time.Duration, histograms []latenessHistogram) error {
+	for index := range histograms {
 		descriptor, err := openDeviceQueue()
 		if err != nil {
 			return fmt.Errorf("create the TUN device %q: %w", deviceName, err)
 		}
 		go func() {
-			err := relayPackets(descriptor, cpu, delay, &histograms[index])
-			log.Fatalf("relay on CPU %d: %v", cpu, err)
+			err := relayPackets(descriptor, delay, &histograms[index])
+			log.Fatalf("relay %d: %v", index, err)
 		}()
 	}
 	output, err := exec.Command("sh", "-ec", routingScript, "sh", deviceName,
@@ -62,44 +62,44 @@ func openDeviceQueue() (descriptor int, err error) {
 	return descriptor, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
 }
 
-type delayedPacket struct {
-	size    int
-	dueTime time.Time
-}
+// headerSize covers a queued packet's due time (8 bytes) and size (4 bytes).
+const headerSize = 12
 
 // relayPackets writes each packet back after delay, and returns only with an error. It polls instead of sleeping,
-// because the wake-up of an idle virtual CPU would add a variable part of the delay.
-func relayPackets(descriptor, cpu int, delay time.Duration, histogram *latenessHistogram) error {
-	runtime.LockOSThread()
-	var affinity unix.CPUSet
-	affinity.Set(cpu)
-	if err := unix.SchedSetaffinity(0, &affinity); err != nil {
-		return fmt.Errorf("set the CPU affinity: %w", err)
-	}
-	var packets []delayedPacket
-	var contents bytes.Buffer
-	readBuffer := make([]byte, maxPacketSize)
+// because the wake-up of an idle virtual CPU would add a variable part of the delay. It allocates nothing per packet,
+// because a garbage collection would stall all relays.
+func relayPackets(descriptor int, delay time.Duration, histogram *latenessHistogram) error {
+	var queue bytes.Buffer
+	startTime, record := time.Now(), make([]byte, headerSize+maxPacketSize)
 	for {
-		size, err := unix.Read(descriptor, readBuffer)
-		if err == nil {
-			contents.Write(readBuffer[:size])
-			packets = append(packets, delayedPacket{size, time.Now().Add(delay)})
-			continue // Reads have priority, so that a backlog is in packets, where histogram sees it.
+		size, errno := transferPacket(unix.SYS_READ, descriptor, record[headerSize:])
+		if errno == 0 {
+			binary.NativeEndian.PutUint64(record, uint64(time.Since(startTime)+delay))
+			binary.NativeEndian.PutUint32(record[8:], uint32(size))
+			queue.Write(record[:headerSize+size])
+			continue // Reads have priority, so that a backlog is in queue, where histogram sees it.
 		}
-		if !errors.Is(err, unix.EAGAIN) {
-			return fmt.Errorf("read a packet: %w", err)
+		if errno != unix.EAGAIN {
+			return fmt.Errorf("read a packet: %w", errno)
 		}
-		if len(packets) == 0 {
+		if queue.Len() == 0 {
 			continue
 		}
-		lateness := time.Since(packets[0].dueTime)
+		lateness := time.Since(startTime) - time.Duration(binary.NativeEndian.Uint64(queue.Bytes()))
 		if lateness < 0 {
 			continue
 		}
 		histogram.addPacket(lateness)
-		if _, err := unix.Write(descriptor, contents.Next(packets[0].size)); err != nil {
-			return fmt.Errorf("write a packet: %w", err)
+		size = int(binary.NativeEndian.Uint32(queue.Next(headerSize)[8:]))
+		if _, errno := transferPacket(unix.SYS_WRITE, descriptor, queue.Next(size)); errno != 0 {
+			return fmt.Errorf("write a packet: %w", errno)
 		}
-		packets = packets[1:]
 	}
+}
+
+// transferPacket keeps the goroutine's processor, which the runtime would hand to another thread after 20 us.
+func transferPacket(call uintptr, descriptor int, packet []byte) (int, unix.Errno) {
+	size, _, errno := unix.RawSyscall(
+		call, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)))
+	return int(size), errno
 }
