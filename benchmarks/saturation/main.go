@@ -29,9 +29,10 @@ import (
 )
 
 const (
-	// maxBatchSize bounds the payloads of one frame.
-	maxBatchSize   = 32 << 10
-	requestTimeout = 30 * time.Second
+	// maxBatchSize bounds a frame, whose requests have about requestOverhead bytes beside their messages. Several frames
+	// of a connection are then in different stages at once.
+	maxBatchSize, requestOverhead = 24 << 10, 80
+	requestTimeout                = 30 * time.Second
 )
 
 var (
@@ -40,7 +41,7 @@ var (
 	sessionCount = flag.Int("sessions", 60_000, "sessions of all clients")
 	windowSize   = flag.Int("window", 400, "commits in flight per connection")
 	messageSize  = flag.Int("size", 40, "incompressible bytes per commit")
-	warmup       = flag.Duration("warmup", 3*time.Second, "untimed load")
+	warmup       = flag.Duration("warmup", 25*time.Second, "untimed load, during which the partitions split")
 	duration     = flag.Duration("duration", 15*time.Second, "timed load")
 
 	completedCount, retryCount atomic.Int64
@@ -107,7 +108,7 @@ func (c *client) runConnection(connection net.Conn, idle chan *session) {
 	for inFlightCount := 0; ; {
 		batch.Requests = batch.Requests[:0]
 		for inFlightCount < *windowSize && (len(idle) > 0 || inFlightCount == 0) &&
-			len(batch.Requests)**messageSize < maxBatchSize {
+			len(batch.Requests)*(*messageSize+requestOverhead) < maxBatchSize {
 			s := <-idle
 			if commit := s.request.Commit; commit.CommitId == "" { // A retry repeats the commit.
 				message := c.content[mathrand.IntN(len(c.content)-*messageSize):][:*messageSize]

@@ -107,8 +107,16 @@ func Run(ctx context.Context, options Options) error {
 	}
 }
 
-// getDefaultShardCount follows the measurements in journal/shards.md.
-func getDefaultShardCount(int) int { return 1 }
+// getDefaultShardCount follows the measurements in journal/shards.md. With many clients, a small node runs out of
+// processors first, and more loops would take up to a fifth more CPU time. A larger one gets more loops than it
+// has leaders, so that two of those rarely share one.
+func getDefaultShardCount(coreCount int) int {
+	const maxSingleShardCoreCount, maxDefaultCount = 4, 8
+	if coreCount <= maxSingleShardCoreCount {
+		return 1
+	}
+	return min(coreCount, maxDefaultCount)
+}
 
 // runNode runs one identity of the node.
 func runNode(ctx context.Context, options Options, coreCount int) (err error) {
