@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// maxBatchSize bounds a frame, whose requests have about requestOverhead bytes beside their messages. Several frames
+	// maxBatchSize bounds a frame, whose requests have requestOverhead bytes beside their messages. Several frames
 	// of a connection are then in different stages at once.
 	maxBatchSize, requestOverhead = 24 << 10, 80
 	requestTimeout                = 30 * time.Second

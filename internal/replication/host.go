@@ -29,8 +29,8 @@ type Host interface {
 	Fail(err error)
 	Err() error
 	RequestTick()
-	// RunOnShard runs callback on the event loop with shardIndex: at once if that is this one, and otherwise before
-	// anything else next uses that shard.
+	// RunOnShard runs callback on the event loop with shardIndex: at once if that is this one, and otherwise after this
+	// iteration, before anything else next uses that shard.
 	RunOnShard(shardIndex int, callback func(*GroupSet))
 
 	// FindPeer returns nil for an unknown node, whereas GetMemberPeer creates a peer.

@@ -253,7 +253,7 @@ func (l *Loop) runIteration() {
 	}
 	l.submitLog()
 	l.connections.sendFrames()
-	l.application.FinishIteration()
+	l.finishIteration()
 }
 
 func (l *Loop) submitLog() {

@@ -95,9 +95,7 @@ func (s *Set) Run(ctx context.Context, applications []Application) error {
 		})
 	}
 	_ = tasks.Wait() // The loops report through Fail.
-	for _, l := range s.loops {
-		l.runHandovers()
-	}
+	s.completeHandovers()
 	// Only now can no replica accept another write, for whose sake the node would have to keep its log.
 	err := replication.ClassifyFailure(s.Err(), s.options.NodeState, func() bool {
 		return slices.ContainsFunc(applications, Application.HasUnflushedWrites)
@@ -115,16 +113,20 @@ func (s *Set) Post(callback func()) {
 	first, others := s.loops[0], s.loops[1:]
 	first.Post(func() {
 		// Only the first loop ever holds more than its own lock, so no order of calls can deadlock.
+		var hadGroups [MaxCount]bool
 		for _, l := range others {
 			l.lockIteration()
+			hadGroups[l.index] = len(l.Groups()) > 0
 		}
-		first.runHandovers()
+		s.completeHandovers()
 		if s.Err() == nil {
 			callback()
 		}
 		for _, l := range others {
+			if hadGroups[l.index] || len(l.Groups()) > 0 {
+				l.signal.Notify() // The callback may have left work for a replica.
+			}
 			l.unlockIteration()
-			l.signal.Notify()
 		}
 	})
 }

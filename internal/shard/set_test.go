@@ -45,6 +45,7 @@ type testApplication struct {
 	hasUnflushedWrites bool
 	// iterationCount has no lock, so that the race detector reports a loop that is not paused.
 	iterationCount int
+	onFinish       func()
 }
 
 // testMachine can create the 99 groups after its own.
@@ -67,7 +68,12 @@ func (*testApplication) NewStateMachine(group *replication.Group) replication.St
 func (*testApplication) GetBufferUsage() buffer.Usage { return buffer.Usage{} }
 func (a *testApplication) HasUnflushedWrites() bool   { return a.hasUnflushedWrites }
 func (a *testApplication) StartIteration()            { a.iterationCount++ }
-func (*testApplication) FinishIteration()             {}
+
+func (a *testApplication) FinishIteration() {
+	if a.onFinish != nil {
+		a.onFinish()
+	}
+}
 
 func (*testNode) GetState(time.Duration) replication.DiskState    { return replication.DiskState{} }
 func (*testNode) RequestWrite()                                   {}
@@ -337,6 +343,19 @@ func TestChildOfASplitIsLoadedBeforeAPauseAndBeforeTheEnd(t *testing.T) {
 	})
 	if _ = n.run(t.Context()); loadCount != 2 {
 		t.Errorf("Run has loaded %d children, expected 2", loadCount)
+	}
+}
+
+func TestChildOfASplitIsLoadedAfterTheResultsOfItsParent(t *testing.T) {
+	n, isLoaded := newConnectedNode(t), false
+	n.loops[0].Post(func() { n.loops[0].RunOnShard(1, func(*replication.GroupSet) { isLoaded = true }) })
+	n.applications[0].onFinish = func() {
+		if n.runIterations(1); isLoaded {
+			t.Error("the child was loaded before the parent's loop published its results")
+		}
+	}
+	if n.runIterations(0, 1); !isLoaded {
+		t.Error("the child was not loaded in the next iteration of its loop")
 	}
 }
 

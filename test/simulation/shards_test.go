@@ -38,7 +38,7 @@ func TestPartitionsSpreadOverTheShardsAtSplitsAndRestarts(t *testing.T) {
 	})
 }
 
-// The node's other loops keep it live, so only the silence of each group's leader reveals the stall.
+// The frames of the node's other loops can keep it live, and the leader's own silence must then reveal the stall.
 func TestPartitionsOfAStalledShardElectOtherLeaders(t *testing.T) {
 	runScenario(t, func(s *settings) { s.ShardCount = 3 }, func(s *scenario) {
 		s.waitForInitialSplits()
