@@ -28,7 +28,6 @@ The choices were to refuse, drop or keep them, or to mark each tag as ignorable 
 cluster's format version, which excludes a binary before it reads anything. A bit per tag would repeat that, and fail in the middle of a read. Dropping would lose
 state in a rollback. So a tag that restricts writes, or that each write must update, needs a new format version once version 5 has been released.
 
-## Limits
+## Uses
 
-No request sets an extension yet, so the tests use `backend.Write.ExtensionEdits` with tags that no binary knows. An export has no extensions. Each feature must
-decide what `import` and `backup restore-sessions` do with its own, and whether the older value is acceptable in a session that `--allow-missing-data` has made uncertain.
+[writers.md](writers.md), [ttl.md](ttl.md) and [session-size.md](session-size.md) describe the five tags that followed.

@@ -27,6 +27,18 @@ a later commit can fold the result in if the rewrite version and the first index
 An import must keep commit times, or a list by recency is in import order. The head's update time cannot hold them: retention would delete an old session at once, a TTL would end early, and
 erasure would be overdue from the start. So the update time stays the cluster's own, and the original one is an extension of that one record. Responses, extents and exports show the older of the two.
 
-A commit has one time, so an import no longer merges exported commits with different times. One long session then takes a round trip per commit. Pipelining them needs a condition other than
-`expected_version`. A writer epoch would fence the application's own writer during `backup restore-sessions`, and a condition on the next index accepts a foreign commit of equal length. A time per message would need a new
-payload format. `--merge-commits` keeps the old speed instead.
+A commit has one time, so an import can no longer merge exported commits with different times. A time per message would need a new payload format. Sending them one after the other stored
+700 commits of a session per second, so a documented import of 0.2 s would have taken minutes. They are therefore pipelined, which needs a condition other than `expected_version`:
+
+| Condition | Result |
+| --- | --- |
+| A writer epoch with sequences | Rejected. `backup restore-sessions` would fence the application's own writer, and a commit without an epoch could still come between. |
+| The next index | Rejected. It accepts a foreign commit of equal length. |
+| The previous commit's ID, as `expected_commit_id` | Chosen. The leader finds that commit's version in memory. After a flush the condition fails, and the import compares and continues. |
+
+Seconds, in two runs on a saturated machine:
+
+| Export | With times | `--merge-commits` |
+| --- | --- | --- |
+| 1 session of 100,000 commits | 1.1, 2.0 | 0.3, 0.7 |
+| 4,000 sessions of 50 | 4.8, 5.9 | 0.9, 2.2 |

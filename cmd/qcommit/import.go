@@ -191,5 +191,5 @@ func checkImportIsComplete(progress *importer.Progress) error {
 
 func registerMergeFlag(command *cobra.Command, mergesCommits *bool) {
 	command.Flags().BoolVar(mergesCommits, "merge-commits", false,
-		"store exported commits together and with new times, which is faster for sessions with thousands")
+		"store exported commits together and with new times, which is faster for small ones")
 }

@@ -55,7 +55,7 @@ func (r *Router) newForwardedWrite(request *pb.Request) (*call, error) {
 	}
 	commit := request.Commit
 	commit.SessionId = strings.Clone(commit.SessionId)
-	commit.CommitId = strings.Clone(commit.CommitId)
+	commit.CommitId, commit.ExpectedCommitId = strings.Clone(commit.CommitId), strings.Clone(commit.ExpectedCommitId)
 	return r.newCommitCall(commit)
 }
 

@@ -89,7 +89,7 @@ func (q *queue) getPrecedingCommitIDs(index int) (commitIDs []string, ok bool) {
 			return nil, false
 		}
 		commitIDs = append(commitIDs, call.getCommitID())
-		if !call.hasCallerCommitID {
+		if !call.hasCallerCommitID || call.getCommitID() == q.calls[index].commit.ExpectedCommitId {
 			break
 		}
 	}

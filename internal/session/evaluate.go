@@ -110,6 +110,9 @@ func (e *Evaluator) EvaluateWrite(
 	if result := e.checkExtensions(write, head, &extensions); !result.IsAccepted() {
 		return result
 	}
+	if err := e.checkExpectedCommit(write, head); err != nil {
+		return newStateErrorResult(write, err)
+	}
 	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, commitTime, &r.Result); err != nil {
 		return newStateErrorResult(write, err)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // extensionState has one session, whose committed head has version 7.
@@ -94,6 +95,21 @@ func TestWriterLifeCycle(t *testing.T) {
 		{newAppend(extensionOptions{WriterEpoch: second, Sequence: 2}), "writer_fenced"},
 	} {
 		if actual, _ := describeWrite(e, step.write); actual != step.expected {
+			t.Fatalf("step %d: got %q, expected %q", index, actual, step.expected)
+		}
+	}
+}
+
+func TestExpectedCommitIDRequiresThatCommitToBeTheLast(t *testing.T) {
+	e := NewEvaluator(&extensionState{}, 7)
+	for index, step := range []struct{ commitID, expectedCommitID, expected string }{
+		{"a", "missing", "version_conflict"}, {"a", "", "applied"}, {"b", "a", "applied"},
+		{"b", "a", "first result with epoch 0"}, {"b", "", "commit_id_reused"}, {"c", "a", "version_conflict"},
+		{"", "", "applied"}, {"c", "b", "version_conflict"},
+	} {
+		write, _ := backend.PrepareCommit(
+			&pb.CommitRequest{SessionId: "s", CommitId: step.commitID, ExpectedCommitId: step.expectedCommitID})
+		if actual, _ := describeWrite(e, write); actual != step.expected {
 			t.Fatalf("step %d: got %q, expected %q", index, actual, step.expected)
 		}
 	}

@@ -196,9 +196,12 @@ type CommitRequest struct {
 	// The session is deleted this long after its last commit. 0 removes the TTL, and absence keeps it.
 	TtlMs *uint64 `protobuf:"varint,13,opt,name=ttl_ms,json=ttlMs,proto3,oneof" json:"ttl_ms,omitempty"`
 	// Unless 0, the time that is reported for this commit, which is copied from elsewhere. A future one is ignored.
-	OriginalTime  int64 `protobuf:"varint,14,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginalTime int64 `protobuf:"varint,14,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	// Unless empty, the commit fails with VERSION_CONFLICT unless the session's last commit has this commit_id and is
+	// not flushed yet. It lets conditional commits be pipelined, before their versions are known.
+	ExpectedCommitId string `protobuf:"bytes,15,opt,name=expected_commit_id,json=expectedCommitId,proto3" json:"expected_commit_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -327,6 +330,13 @@ func (x *CommitRequest) GetOriginalTime() int64 {
 		return x.OriginalTime
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetExpectedCommitId() string {
+	if x != nil {
+		return x.ExpectedCommitId
+	}
+	return ""
 }
 
 type CommitResponse struct {
@@ -3273,7 +3283,7 @@ var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
 const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"\x19qcommit/v1/sessions.proto\x12\n" +
-	"qcommit.v1\"\xae\x04\n" +
+	"qcommit.v1\"\xdc\x04\n" +
 	"\rCommitRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x1a\n" +
@@ -3291,7 +3301,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\bsequence\x18\v \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05close\x18\f \x01(\bR\x05close\x12\x1a\n" +
 	"\x06ttl_ms\x18\r \x01(\x04H\x04R\x05ttlMs\x88\x01\x01\x12#\n" +
-	"\roriginal_time\x18\x0e \x01(\x03R\foriginalTimeB\x13\n" +
+	"\roriginal_time\x18\x0e \x01(\x03R\foriginalTime\x12,\n" +
+	"\x12expected_commit_id\x18\x0f \x01(\tR\x10expectedCommitIdB\x13\n" +
 	"\x11_expected_versionB\x10\n" +
 	"\x0e_truncate_fromB\x0e\n" +
 	"\f_trim_beforeB\v\n" +

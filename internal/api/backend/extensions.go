@@ -19,9 +19,11 @@ func IsUnfinalizedError(err error) bool {
 	return err != nil && strings.HasSuffix(ConvertError(err).GetMessage(), FinalizationAdvice)
 }
 
-// ExtensionOptions are the fields of a write that read or change its session's format.Extensions. docs/writers.md
-// defines them.
+// ExtensionOptions are the fields of a write that release 0.4.0 would ignore. Most read or change the session's
+// format.Extensions.
 type ExtensionOptions struct {
+	// ExpectedCommitID is empty if the request does not have it.
+	ExpectedCommitID string
 	// Each is 0 if the request does not have it.
 	WriterEpoch, Sequence uint64
 	OriginalTime          int64
@@ -38,6 +40,7 @@ func GetExtensionOptions(request *pb.CommitRequest) ExtensionOptions {
 	return ExtensionOptions{
 		WriterEpoch: request.WriterEpoch, Sequence: request.Sequence, OriginalTime: request.OriginalTime,
 		TTLMilliseconds: request.TtlMs, AcquiresWriter: request.AcquireWriter, Closes: request.Close,
+		ExpectedCommitID: request.ExpectedCommitId,
 	}
 }
 
@@ -46,6 +49,9 @@ func (o ExtensionOptions) HasAny() bool { return o != ExtensionOptions{} }
 
 // ValidateExtensionOptions checks their ranges and their combination.
 func ValidateExtensionOptions(request *pb.CommitRequest) *pb.Error {
+	if err := validateIdentifier("expected_commit_id", request.ExpectedCommitId, MaxCommitIDSize); err != nil {
+		return err
+	}
 	switch {
 	case request.GetTtlMs() > uint64(MaxTTL.Milliseconds()):
 		return NewInvalidArgumentError("ttl_ms is %d; the limit is %d (10 years)",
@@ -80,6 +86,9 @@ func (o ExtensionOptions) appendFingerprintInput(input []byte) []byte {
 	}
 	if o.Closes {
 		input = append(input, 3)
+	}
+	if o.ExpectedCommitID != "" {
+		input = append(append(input, 4), o.ExpectedCommitID...)
 	}
 	return input
 }

@@ -35,3 +35,10 @@ func (w *Write) SetPredecessors(commitIDs []string) *pb.Error {
 	}
 	return nil
 }
+
+// GetExpectedCommit identifies the commit of Extensions.ExpectedCommitID, which must not be empty.
+func (w *Write) GetExpectedCommit() Predecessor {
+	var expected Write
+	_ = expected.setIdentifiers(w.SessionID, w.Extensions.ExpectedCommitID) // PrepareCommit has validated both.
+	return Predecessor{expected.DedupKey, expected.CommitIDTime}
+}

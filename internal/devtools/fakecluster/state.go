@@ -99,7 +99,12 @@ func (s *state) executeWrite(write backend.Write, err *pb.Error) *pb.Response {
 	if result := evaluation.CheckWriter(&write, head, &current.extensions); !result.IsAccepted() {
 		return result.Response
 	}
-	if write.ExpectedVersion != nil && *write.ExpectedVersion != current.version {
+	isConflict := write.ExpectedVersion != nil && *write.ExpectedVersion != current.version
+	if write.Extensions.ExpectedCommitID != "" {
+		expected := s.results[write.GetExpectedCommit().DedupKey].response.GetCommit()
+		isConflict = isConflict || !exists || expected.GetVersion() != current.version
+	}
+	if isConflict {
 		return &pb.Response{
 			Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: current.version},
 		}

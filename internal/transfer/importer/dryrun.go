@@ -55,7 +55,7 @@ func (d *DryRun) Commit(ctx context.Context, request *client.CommitRequest) (*cl
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return nil, err
 	}
-	if head.GetVersion() != request.GetExpectedVersion() {
+	if request.ExpectedVersion != nil && head.GetVersion() != *request.ExpectedVersion {
 		return nil, client.ErrVersionConflict
 	}
 	d.mutex.Lock()
@@ -73,6 +73,13 @@ func (d *DryRun) Commit(ctx context.Context, request *client.CommitRequest) (*cl
 	session.MessageCount += len(liveMessages)
 	d.sessions[request.SessionId] = session
 	return &client.CommitResponse{Version: session.version, NextIndex: session.nextIndex}, nil
+}
+
+// CommitAsync implements Cluster. It ignores ExpectedCommitId, because nothing else changes a planned session.
+func (d *DryRun) CommitAsync(
+	ctx context.Context, request *client.CommitRequest, callback func(*client.CommitResponse, error),
+) {
+	callback(d.Commit(ctx, request))
 }
 
 // ListSessions returns the sessions that would change, sorted by ID.

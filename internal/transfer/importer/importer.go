@@ -35,6 +35,7 @@ const (
 // Cluster is the part of *client.Client that an import uses.
 type Cluster interface {
 	Commit(context.Context, *client.CommitRequest) (*client.CommitResponse, error)
+	CommitAsync(context.Context, *client.CommitRequest, func(*client.CommitResponse, error))
 	Read(context.Context, *client.ReadRequest) (*client.ReadResponse, error)
 	Stat(context.Context, *client.StatRequest) (*client.StatResponse, error)
 }
@@ -53,7 +54,7 @@ type Options struct {
 	ContinuesSessions bool
 	// AllowsTrimmed accepts input below the first index of a session whose later messages match.
 	AllowsTrimmed bool
-	// MergesCommits gives up the times and boundaries of exported commits, which is faster for long sessions.
+	// MergesCommits gives up the times and boundaries of exported commits, which is faster.
 	MergesCommits bool
 	// Parallelism is the number of sessions that are written concurrently.
 	Parallelism int
@@ -99,11 +100,11 @@ type Progress struct {
 }
 
 type importer struct {
-	cluster Cluster
-	options Options
-	queues  []chan *chunk
-	memory  *semaphore.Weighted
-	rows    rowBuffer
+	cluster               Cluster
+	options               Options
+	queues                []chan *chunk
+	memory, pipelineSlots *semaphore.Weighted
+	rows                  rowBuffer
 	// omitsTimes is set by Options.MergesCommits, or by a cluster that refuses original times.
 	omitsTimes atomic.Bool
 
@@ -117,8 +118,9 @@ type importer struct {
 func newImporter(cluster Cluster, options Options) *importer {
 	return &importer{
 		cluster: cluster, options: options, memory: semaphore.NewWeighted(maxQueuedSize),
-		rows:        rowBuffer{sessions: map[string]*rowSession{}},
-		sourceNames: map[string]string{}, reportedFields: map[string]bool{},
+		pipelineSlots: semaphore.NewWeighted(maxPipelinedCount),
+		rows:          rowBuffer{sessions: map[string]*rowSession{}},
+		sourceNames:   map[string]string{}, reportedFields: map[string]bool{},
 	}
 }
 
@@ -235,7 +237,7 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
 		matchedVersions: map[keyspace.SessionHash]uint64{}, reportWarning: i.reportWarning,
 		paddedIndexes: map[keyspace.SessionHash]uint64{}, writtenVersions: map[keyspace.SessionHash]uint64{},
-		trimmedSessions: map[string]*trimmedInput{}, omitsTimes: &i.omitsTimes,
+		trimmedSessions: map[string]*trimmedInput{}, omitsTimes: &i.omitsTimes, pipelineSlots: i.pipelineSlots,
 	}
 	failedSessions := map[string]bool{}
 	for c := range queue {

@@ -39,6 +39,30 @@ func (c *commitRecorder) Commit(ctx context.Context, request *client.CommitReque
 	return response, err
 }
 
+func (c *commitRecorder) CommitAsync(
+	ctx context.Context, request *client.CommitRequest, callback func(*client.CommitResponse, error),
+) {
+	callback(c.Commit(ctx, request))
+}
+
+func TestForeignCommitEndsThePipelinedCommitsOfASession(t *testing.T) {
+	cluster, content := startClient(t), ""
+	for index := range 6 {
+		line := formatExportLine("s", index, "json", fmt.Sprintf("[%d]", index))
+		content += strings.Replace(line, ":00Z", fmt.Sprintf(":%02dZ", index), 1)
+	}
+	recorder := &commitRecorder{Cluster: cluster, refuseCommit: func(request *client.CommitRequest) (err error) {
+		if string(request.Messages[0]) == "3" {
+			_, err = cluster.Commit(t.Context(), &client.CommitRequest{SessionId: "s", Messages: [][]byte{[]byte("9")}})
+		}
+		return err
+	}}
+	if _, err := runImport(t, recorder, newSource("export", content)); !errors.Is(err, errMismatch) {
+		t.Errorf("the import returned %v, expected a mismatch", err)
+	}
+	checkSession(t, cluster, "s", 0, "0", "1", "2", "9")
+}
+
 func TestExportKeepsTimesAndClosesWithItsLastMessagesAlsoIfInterrupted(t *testing.T) {
 	recorder := &commitRecorder{Cluster: startClient(t)}
 	for _, commitLimit := range []int{1, 4, 4} {

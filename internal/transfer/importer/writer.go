@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
@@ -47,8 +49,9 @@ type writer struct {
 	progress          *Progress
 	reportWarning     func(format string, arguments ...any)
 	continuesSessions bool
-	// omitsTimes is shared by all writers.
-	omitsTimes *atomic.Bool
+	// omitsTimes and pipelineSlots are shared by all writers.
+	omitsTimes    *atomic.Bool
+	pipelineSlots *semaphore.Weighted
 	// matchedVersions holds, by session hash, the last version that is known to have the history of the input.
 	matchedVersions map[keyspace.SessionHash]uint64
 	// writtenVersions holds, by session hash, the version of this import's last commit.
@@ -188,22 +191,25 @@ func (w *writer) hasOnlyPadding(c *chunk) bool {
 // commitMessages appends the messages of c after the session's end. A commit has one time, so each exported commit
 // needs its own. The state of c is atomic with the last messages, so that an interrupted import cannot omit it.
 func (w *writer) commitMessages(ctx context.Context, c *chunk) error {
+	var requests []*client.CommitRequest
+	startIndex := w.nextIndex
 	for _, exported := range c.listCommits(w.omitsTimes.Load()) {
-		if exported.nextIndex <= w.nextIndex && w.version != 0 {
-			continue
-		}
-		request := &client.CommitRequest{
-			Messages:     c.messages[w.nextIndex-c.firstIndex : exported.nextIndex-c.firstIndex],
-			OriginalTime: exported.commitTime,
-		}
-		if exported.nextIndex == c.getNextIndex() {
-			w.addMissingState(c, request)
-		}
-		if err := w.commit(ctx, request); err != nil {
-			return err
+		if exported.nextIndex > startIndex || len(c.messages) == 0 && len(requests) == 0 {
+			requests = append(requests, &client.CommitRequest{
+				Messages:     c.messages[startIndex-c.firstIndex : exported.nextIndex-c.firstIndex],
+				OriginalTime: exported.commitTime,
+			})
+			startIndex = exported.nextIndex
 		}
 	}
-	return nil
+	w.addMissingState(c, requests[len(requests)-1])
+	// The first commit shows whether the cluster takes original times.
+	if err := w.commit(ctx, requests[0]); err != nil || len(requests) == 1 {
+		return err
+	} else if w.omitsTimes.Load() {
+		return w.commitMessages(ctx, c)
+	}
+	return w.commitPipelined(ctx, requests[1:])
 }
 
 // hasInputHistory reports whether the session never had a message, or this import has compared or written the end of
@@ -291,6 +297,11 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 	if err != nil {
 		return err
 	}
+	w.recordCommit(request, response)
+	return nil
+}
+
+func (w *writer) recordCommit(request *client.CommitRequest, response *client.CommitResponse) {
 	if w.version == 0 {
 		w.progress.CreatedSessionCount.Add(1)
 	}
@@ -299,5 +310,4 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 	w.writtenTime = request.OriginalTime
 	w.writtenVersions[keyspace.HashSessionID(w.sessionID)] = w.version
 	w.matchedVersions[keyspace.HashSessionID(w.sessionID)] = w.version
-	return nil
 }
