@@ -7,7 +7,7 @@ package session
 const PrefetchCount = 32
 
 // PrefetchSessions loads the slots and the lastRecords elements of keys and, with includesHeads, their last
-// records. Its result only keeps the compiler from removing the loads.
+// records and extensions. Its result only keeps the compiler from removing the loads.
 //
 //go:noinline
 func (m *Memtable) PrefetchSessions(keys []Key, includesHeads bool) (sum uint64) {
@@ -25,10 +25,16 @@ func (m *Memtable) PrefetchSessions(keys []Key, includesHeads bool) (sum uint64)
 	for offset, sessionIndex := range indexes {
 		indexes[offset] = m.lastRecords[sessionIndex]
 	}
-	if includesHeads {
-		for _, recordIndex := range indexes {
-			head := &m.records.getElement(recordIndex).Head
-			sum += head.Version + uint64(head.UpdateTime)
+	if !includesHeads {
+		return sum
+	}
+	for offset, recordIndex := range indexes {
+		r := m.records.getElement(recordIndex)
+		sum, indexes[offset] = sum+r.Head.Version+uint64(r.Head.UpdateTime), r.extensionsIndex
+	}
+	for _, extensionsIndex := range indexes {
+		if extensionsIndex != noString {
+			sum += uint64(m.extensions.getString(int(extensionsIndex))[0])
 		}
 	}
 	return sum
