@@ -13,7 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
-const storeCoreCount, workerCoreCount = 2, 1
+const storeCoreCount, workerCoreCount = 2, 2
 
 // cpuAssignment gives each kind of process its own CPUs.
 type cpuAssignment struct {

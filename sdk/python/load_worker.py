@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import selectors
 import sys
 import time
 from dataclasses import dataclass, field
@@ -95,4 +96,6 @@ async def generate_load() -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(generate_load())
+    # The default selector rounds each sleep up to a millisecond, which would add to every latency.
+    with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selectors.SelectSelector())) as runner:
+        runner.run(generate_load())

@@ -1,8 +1,9 @@
 // A worker of `qcommit bench workers`: open-loop commits and tail reads, with every answer verified.
 import { randomBytes, randomInt } from "node:crypto";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { json } from "node:stream/consumers";
-import { setTimeout as sleep } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
 import { NotFoundError, QcommitClient, QcommitError } from "qcommit";
 
 const sessionCount = 200;
@@ -79,12 +80,23 @@ async function runRequest(session, scheduledTime) {
   console.log(JSON.stringify(result));
 }
 
+// The timers of Node are up to 2 ms late, which would add to every latency. So a thread sleeps instead.
+const timer = new Worker(
+  `const { parentPort } = require("node:worker_threads");
+  const cell = new Int32Array(new SharedArrayBuffer(4));
+  parentPort.on("message", (milliseconds) => parentPort.postMessage(Atomics.wait(cell, 0, 0, milliseconds)));`,
+  { eval: true },
+);
+
 // A worker that starts late skips the missed part of the warmup.
 let scheduledTime = Math.min(0, Math.max(-job.warmup_s, getOffset()));
 while (scheduledTime < job.duration_s) {
-  // A timer can expire up to a millisecond early.
-  while (getOffset() < scheduledTime) await sleep(Math.max(1, (scheduledTime - getOffset()) * 1000));
+  while (getOffset() < scheduledTime) {
+    timer.postMessage((scheduledTime - getOffset()) * 1000);
+    await once(timer, "message");
+  }
   // An incomplete request keeps the process alive, so nothing awaits it.
   void runRequest(sessions[randomInt(sessionCount)], scheduledTime);
   scheduledTime -= Math.log(1 - Math.random()) / (job.rate * (1 + readsPerCommit));
 }
+await timer.terminate();
