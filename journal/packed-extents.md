@@ -38,7 +38,8 @@ compresses 25 KB of it only 2.4:1, and 25 KB of this project's documents 2.9:1. 
 So a delta takes its compressed content plus 4.4 bytes. That is 0.44 for content that compresses 3:1 within one session, and 0.53 for the benchmark's text.
 
 In a cluster, 150 s of `streams` at 10,000 deltas/s committed 58.8 MB. After the merges the whole bucket had 35.6 MB, which is **0.60 and misses the target**, and 2.1 bytes had been uploaded per stored byte. Each turn of that
-workload is a session of its own, so its extents are nearer to the row of 40 deltas, and each has an index entry. Only context from outside the session, such as a dictionary, would compress them further.
+workload is a session of its own, with 400 deltas on average and an index entry. Each delta is also in quotes, which cut the words that the compressor would match.
+The shares of these causes were not measured. A clear gain needs context from outside the session, such as a dictionary.
 
 ## Decisions
 
