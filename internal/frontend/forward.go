@@ -178,6 +178,8 @@ func (q *query) forwardQuery(ctx context.Context, operation message) (response *
 		return q.caller.forwarder.ForwardQuery(ctx, operation)
 	}
 	q.subscribing.closeSource()
-	response, q.subscribing.upstream, err = q.caller.forwarder.Subscribe(ctx, operation, relayQueueSize)
+	response, q.subscribing.upstream, err = q.caller.forwarder.Subscribe(ctx, operation, router.QueueOptions{
+		Size: relayQueueSize, MaxSize: maxRelayQueueSize, Memory: q.caller.pipeline.newWatchMemory(q.token.Name),
+	})
 	return response, err
 }

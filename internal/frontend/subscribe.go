@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/frontend/subscription"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -20,12 +21,44 @@ import (
 const (
 	subscriptionSize = 384
 	// relaySize is added for one that this node passes on from a leader.
-	relaySize = 384
-	// feedSize is added for a prefix watch, which has a task, and a relay for each partition.
-	feedSize = 16 << 10
-	// relayQueueSize bounds the pushes that arrive before a gateway has queued the response.
-	relayQueueSize = 64 << 10
+	relaySize = 512
 )
+
+// The pushes that wait for an event stream, or until a gateway has queued the response, take relayQueueSize. With
+// memory of Limiter.WatchQueues they take up to maxRelayQueueSize.
+const (
+	relayQueueSize    = 2 << 10
+	maxRelayQueueSize = 256 << 10
+)
+
+// watchMemory implements router.Memory for one watch.
+type watchMemory struct {
+	pool      *capacity.Pool
+	tokenName string
+}
+
+func (p *Pipeline) newWatchMemory(tokenName string) *watchMemory {
+	return &watchMemory{p.Limiter.WatchQueues, tokenName}
+}
+
+func (m *watchMemory) TryAcquire(size int) (release func()) {
+	if memory, isAcquired := m.pool.TryAcquire(admission.Key{Token: m.tokenName, Group: m}, size); isAcquired {
+		return memory.Release
+	}
+	return nil
+}
+
+func (m *watchMemory) Acquire(ctx context.Context, size int) (release func(), _ error) {
+	memory, err := m.pool.Acquire(ctx, admission.Request{
+		Key: admission.Key{Token: m.tokenName, Group: m}, Cost: size, Size: capacity.WaitingRequestSize,
+	})
+	return memory.Release, err
+}
+
+// GetFeedSize returns the memory that the caller of NewPrefixFeed must reserve.
+func (p *Pipeline) GetFeedSize() int {
+	return router.FeedSize + router.FeedRangeSize*len(p.Options.GetRoutes().GetRoutes())
+}
 
 // subscribingState is the part of a query that has push_credit.
 type subscribingState struct {
@@ -51,7 +84,7 @@ func (s *Stream) addSubscription(q *query) *pb.Error {
 	p, size := s.pipeline, subscriptionSize+q.size
 	_, isFeed := q.operation.(*pb.WatchPrefixRequest)
 	if isFeed {
-		size += feedSize + relaySize*len(p.Options.GetRoutes().GetRoutes())
+		size += p.GetFeedSize()
 	} else if s.isGateway() {
 		size += relaySize
 	}
@@ -173,7 +206,8 @@ func (p *Pipeline) NewPrefixFeed(tokenName string, request *pb.WatchPrefixReques
 		return nil, err
 	}
 	ctx := backend.WithTokenName(p.draining, tokenName)
-	feed, refusal := p.routers.entry.NewPrefixFeed(ctx, request, p.Options.GetRoutes().GetClusterId())
+	feed, refusal := p.routers.entry.NewPrefixFeed(ctx, request, p.Options.GetRoutes().GetClusterId(),
+		p.newWatchMemory(tokenName))
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -274,6 +308,7 @@ func copyPrefixQuery(request *pb.Request) message {
 	list, position := request.ListChanges, request.ListChanges.Position
 	return &pb.ListChangesRequest{
 		Prefix: strings.Clone(list.Prefix), SkipExisting: list.SkipExisting, PushCredit: list.PushCredit,
+		SizeLimit: list.SizeLimit,
 		Position: &pb.ChangePosition{
 			FirstHash: position.GetFirstHash(), LastHash: position.GetLastHash(),
 			NextVersion: position.GetNextVersion(), NextDeleteVersion: position.GetNextDeleteVersion(),

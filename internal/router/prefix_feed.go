@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/prefixcursor"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -18,9 +20,16 @@ const (
 	// server-sent event even if each byte of an ID is escaped.
 	maxPrefixPageSize = 20 << 10
 	changeOverhead    = 128
-	// feedQueueSize bounds the pushes that wait in all ranges of a feed. Each gets at least minRangeQueueSize.
-	feedQueueSize     = 4 << 20
-	minRangeQueueSize = 32 << 10
+	// A range always has smallRangeSize for a response, and as much for pushes. With the feed's Memory, the ranges
+	// together have feedResponseSize and feedQueueSize, and each has at least largeRangeSize.
+	smallRangeSize   = 2 << 10
+	largeRangeSize   = 64 << 10
+	feedResponseSize = 16 << 20
+	feedQueueSize    = 4 << 20
+
+	// A PrefixFeed takes FeedSize with the page that its caller sends, and FeedRangeSize for each partition.
+	FeedSize      = 64 << 10
+	FeedRangeSize = 2*smallRangeSize + 1<<10
 )
 
 // PrefixFeed merges the changes of a prefix in all partitions. A node runs it for a client's watch. One task uses it,
@@ -30,6 +39,7 @@ type PrefixFeed struct {
 	prefix       string
 	skipExisting bool
 	clusterID    uint64
+	memory       Memory
 	// ctx ends at Close.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -53,21 +63,39 @@ type feedRange struct {
 	subscription *Subscription
 	// unreturned is nil, or the rest of a response or push.
 	unreturned *pb.ListChangesResponse
+	// isBehind is set if the last response had more. releaseMemory is nil unless that was a large one.
+	isBehind      bool
+	releaseMemory func()
+}
+
+func (r *feedRange) discardResponse() {
+	if r.unreturned = nil; r.releaseMemory != nil {
+		r.releaseMemory()
+		r.releaseMemory = nil
+	}
 }
 
 type rangeResult struct {
 	response     *pb.ListChangesResponse
 	subscription *Subscription
+	// releaseMemory may be called more than once.
+	releaseMemory func()
+}
+
+func (r rangeResult) discard() {
+	if r.subscription.Cancel(); r.releaseMemory != nil {
+		r.releaseMemory()
+	}
 }
 
 // NewPrefixFeed starts at the cursor of a validated request, in the cluster with clusterID. The values of ctx apply to
 // its requests.
 func (r *Router) NewPrefixFeed(
-	ctx context.Context, request *pb.WatchPrefixRequest, clusterID uint64,
+	ctx context.Context, request *pb.WatchPrefixRequest, clusterID uint64, memory Memory,
 ) (*PrefixFeed, *pb.Error) {
 	f := &PrefixFeed{
 		router: r, prefix: request.Prefix, skipExisting: request.SkipExisting, clusterID: clusterID,
-		hasInput: r.dispatcher.runtime.NewSignal(),
+		memory: memory, hasInput: r.dispatcher.runtime.NewSignal(),
 	}
 	positions := []*pb.ChangePosition{{LastHash: keyspace.AllHashes.Last}}
 	if request.Cursor != "" {
@@ -154,6 +182,7 @@ func (f *PrefixFeed) receiveResponses() error {
 			return err
 		}
 		r.loading, r.isAnswered, r.subscription, r.unreturned = nil, true, result.subscription, result.response
+		r.isBehind, r.releaseMemory = result.response.HasMore, result.releaseMemory
 		r.subscription.SetNotify(f.hasInput.Notify)
 		answered := result.response.Position
 		if answered.LastHash < r.position.LastHash {
@@ -178,16 +207,35 @@ func (f *PrefixFeed) startLoading(r *feedRange) {
 	request := &pb.ListChangesRequest{
 		Prefix: f.prefix, Position: r.position.CloneVT(), SkipExisting: f.skipExisting, PushCredit: PushCredit,
 	}
-	loading, queueSize := sched.NewFuture[rangeResult](d.runtime), max(feedQueueSize/len(f.ranges), minRangeQueueSize)
+	if request.SizeLimit = smallRangeSize; r.isBehind {
+		request.SizeLimit = uint32(min(max(feedResponseSize/len(f.ranges), largeRangeSize), backend.MaxChangesSize))
+	}
+	queue := QueueOptions{
+		Size: smallRangeSize, MaxSize: max(feedQueueSize/len(f.ranges), largeRangeSize), Memory: f.memory,
+	}
+	loading := sched.NewFuture[rangeResult](d.runtime)
 	r.loading, r.subscription = loading, nil
 	d.runtime.Go(func() {
-		response, subscription, err := f.router.Subscribe(f.ctx, request, queueSize)
-		loading.Set(rangeResult{response.GetListChanges(), subscription}, err)
-		if f.ctx.Err() != nil {
-			subscription.Cancel() // Close may not have seen it.
+		result, err := f.loadRange(request, queue)
+		if loading.Set(result, err); f.ctx.Err() != nil || err != nil {
+			result.discard() // Close may not have seen it.
 		}
 		f.hasInput.Notify()
 	})
+}
+
+// loadRange waits for the memory of a large response.
+func (f *PrefixFeed) loadRange(request *pb.ListChangesRequest, queue QueueOptions) (result rangeResult, _ error) {
+	if request.SizeLimit > smallRangeSize {
+		release, err := f.memory.Acquire(f.ctx, int(request.SizeLimit))
+		if err != nil {
+			return result, err
+		}
+		result.releaseMemory = sync.OnceFunc(release)
+	}
+	response, subscription, err := f.router.Subscribe(f.ctx, request, queue)
+	result.response, result.subscription = response.GetListChanges(), subscription
+	return result, err
 }
 
 // takeChanges advances the positions, and repeats the requests of the ranges that have nothing left.
@@ -227,7 +275,8 @@ func (r *feedRange) takeChange() (change *pb.SessionChange) {
 	if len(rest.Changes) > 0 {
 		r.position.NextVersion = rest.Changes[0].Version
 	} else {
-		r.position.NextVersion, r.unreturned = rest.Position.NextVersion, nil
+		r.position.NextVersion = rest.Position.NextVersion
+		r.discardResponse()
 	}
 	r.position.NextDeleteVersion = max(r.position.NextDeleteVersion, r.position.NextVersion)
 	return change
@@ -239,8 +288,9 @@ func (f *PrefixFeed) Close() {
 	for _, r := range f.ranges {
 		if r.loading != nil && r.loading.IsSet() {
 			result, _ := r.loading.Wait(context.Background(), sched.NoTimeout)
-			r.subscription = result.subscription
+			result.discard()
 		}
 		r.subscription.Cancel()
+		r.discardResponse()
 	}
 }

@@ -17,27 +17,44 @@ import (
 const (
 	// PushCredit is the largest one. A Subscription bounds its queue itself, so only a slow caller needs another read.
 	PushCredit = math.MaxUint32
-	// DefaultQueueSize bounds the pushes that wait for the caller of a watch, with pushOverhead for each.
-	DefaultQueueSize = 1 << 20
-	pushOverhead     = 256
+	// watchQueueSize bounds the pushes that wait for the caller of a watch, with pushOverhead for each.
+	watchQueueSize = 1 << 20
+	pushOverhead   = 384
+	// queueGrowthSize is the least that a queue takes from QueueOptions.Memory at once.
+	queueGrowthSize = 32 << 10
 	// maxSubscribingCount bounds a router's unanswered requests for subscriptions to one partition. After a failover,
 	// commits then wait behind few of them.
 	maxSubscribingCount = 256
 )
 
+// Memory is a node's budget for what waits for slow clients. Each result is nil, or releases the bytes.
+type Memory interface {
+	TryAcquire(size int) (release func())
+	Acquire(ctx context.Context, size int) (release func(), _ error)
+}
+
+// QueueOptions bound the pushes that wait in a Subscription.
+type QueueOptions struct {
+	// Size is what the queue can always hold. With Memory it grows up to MaxSize, until it is empty again.
+	Size, MaxSize int
+	Memory        Memory
+}
+
 // Subscription receives the pushes that follow one response. docs/subscriptions.md has the rules. Its methods ignore
 // a nil receiver, which stands for a request that the node has not subscribed.
 type Subscription struct {
 	// These fields are constant after the response.
-	group *subscriptionGroup
-	id    uint64
+	group   *subscriptionGroup
+	id      uint64
+	options QueueOptions
 
 	mutex sync.Mutex // guards the fields below; acquired last
-	// pushes has size bytes. Beyond maxSize it is dropped, because reading then costs no memory.
-	pushes        []Push
-	size, maxSize int
-	isEnded       bool
-	notify        func()
+	// pushes has size bytes. Beyond its bounds it is dropped, because reading then costs no memory.
+	pushes             []Push
+	size, acquiredSize int
+	releases           []func()
+	isEnded            bool
+	notify             func()
 }
 
 // Push has the field of the subscription's operation. It shares no memory with another one.
@@ -70,16 +87,41 @@ func (s *Subscription) TakePush() (push Push, hasPush, isEnded bool) {
 	switch len(s.pushes) {
 	case 0:
 		return Push{}, false, s.isEnded
-	case 1: // The array is kept for the next push.
-		push, s.pushes[0], s.pushes = s.pushes[0], Push{}, s.pushes[:0]
+	case 1:
+		push = s.pushes[0]
+		s.clearQueueLocked()
 	default:
 		push, s.pushes[0], s.pushes = s.pushes[0], Push{}, s.pushes[1:]
+		s.size -= push.size
 	}
-	s.size -= push.size
 	return push, true, false
 }
 
-// Cancel ends the subscription. It may be called more than once.
+// clearQueueLocked requires s.mutex. It keeps a short array for the next push.
+func (s *Subscription) clearQueueLocked() {
+	if s.pushes = slices.Delete(s.pushes, 0, len(s.pushes)); len(s.releases) > 0 || cap(s.pushes) > 8 {
+		s.pushes = nil
+	}
+	for _, release := range s.releases {
+		release()
+	}
+	s.size, s.acquiredSize, s.releases = 0, 0, nil
+}
+
+// tryReserveLocked requires s.mutex.
+func (s *Subscription) tryReserveLocked(size int) bool {
+	missingSize := s.size + size - s.options.Size - s.acquiredSize
+	if missingSize <= 0 || s.size+size > s.options.MaxSize {
+		return missingSize <= 0
+	}
+	release := s.options.Memory.TryAcquire(missingSize + queueGrowthSize)
+	if release != nil {
+		s.acquiredSize, s.releases = s.acquiredSize+missingSize+queueGrowthSize, append(s.releases, release)
+	}
+	return release != nil
+}
+
+// Cancel ends the subscription and drops its queue. It may be called more than once.
 func (s *Subscription) Cancel() {
 	if s == nil {
 		return
@@ -87,17 +129,19 @@ func (s *Subscription) Cancel() {
 	d := s.group.stream.dispatcher
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	s.mutex.Lock()
+	s.isEnded = true
+	s.clearQueueLocked()
+	s.mutex.Unlock()
 	s.endLocked(true)
 }
 
 // tryAddPush returns false if the subscription must end, because its caller is too slow.
 func (s *Subscription) tryAddPush(push Push) bool {
 	s.mutex.Lock()
-	isAdded := len(s.pushes) == 0 || s.size+push.size <= s.maxSize
+	isAdded := !s.isEnded && s.tryReserveLocked(push.size)
 	if isAdded {
 		s.pushes, s.size = append(s.pushes, push), s.size+push.size
-	} else {
-		s.pushes, s.size = nil, 0
 	}
 	notify := s.notify
 	s.mutex.Unlock()
@@ -213,7 +257,8 @@ func copyPush(push *pb.Push) Push {
 	if source == nil {
 		return Push{
 			WatchPrefix: cloneDeeply(push.WatchPrefix), ListChanges: cloneDeeply(push.ListChanges),
-			size: pushOverhead + push.WatchPrefix.SizeVT() + push.ListChanges.SizeVT(),
+			size: pushOverhead + push.WatchPrefix.SizeVT() + push.ListChanges.SizeVT() +
+				backend.ChangeOverhead*(len(push.WatchPrefix.GetChanges())+len(push.ListChanges.GetChanges())),
 		}
 	}
 	copied := &pushedPage{page: pb.ReadResponse{
@@ -287,8 +332,10 @@ func (d *dispatcher) hasSubscriptionsLocked() bool {
 }
 
 // subscribe executes a call with push_credit. The Subscription is nil unless the node has accepted it.
-func (d *dispatcher) subscribe(ctx context.Context, call *call, queueSize int) (*pb.Response, *Subscription, error) {
-	call.subscription = &Subscription{maxSize: queueSize}
+func (d *dispatcher) subscribe(
+	ctx context.Context, call *call, queue QueueOptions,
+) (*pb.Response, *Subscription, error) {
+	call.subscription = &Subscription{options: queue}
 	// A node of release 0.4.0 holds a long poll.
 	if call.getWaitDuration() == 0 {
 		window := d.getSubscribingWindow(call.hash)
@@ -326,9 +373,9 @@ func (d *dispatcher) getSubscribingWindow(hash uint64) *sched.Semaphore {
 }
 
 // Subscribe sends a validated read, ListChangesRequest or WatchPrefixRequest that has push_credit. The caller must
-// cancel the Subscription, whose queue holds queueSize bytes.
-func (r *Router) Subscribe(ctx context.Context, query any, queueSize int) (*pb.Response, *Subscription, error) {
-	response, subscription, err := r.dispatcher.subscribe(ctx, newQueryCall(query), queueSize)
+// cancel the Subscription.
+func (r *Router) Subscribe(ctx context.Context, query any, queue QueueOptions) (*pb.Response, *Subscription, error) {
+	response, subscription, err := r.dispatcher.subscribe(ctx, newQueryCall(query), queue)
 	if details, _ := errors.AsType[*pb.Error](err); strings.Contains(details.GetMessage(), "Request has 0 operations") {
 		err = NewRequestError(backend.NewInvalidArgumentError(
 			"a node of release 0.4 cannot watch a prefix; upgrade every node"))

@@ -51,7 +51,7 @@ func (r *Router) readForWatch(ctx context.Context, request *pb.ReadRequest) (*pb
 		return nil, nil, NewRequestError(err)
 	}
 	request.AcceptsPayloads = true
-	response, subscription, err := r.Subscribe(ctx, request, DefaultQueueSize)
+	response, subscription, err := r.Subscribe(ctx, request, QueueOptions{Size: watchQueueSize})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -133,7 +133,7 @@ func (r *Router) WatchPrefix(
 	for {
 		response, subscription, err := r.Subscribe(ctx, &pb.WatchPrefixRequest{
 			Prefix: request.Prefix, Cursor: cursor, SkipExisting: request.SkipExisting, PushCredit: PushCredit,
-		}, 4*DefaultQueueSize)
+		}, QueueOptions{Size: 4 * watchQueueSize})
 		if err != nil {
 			return err
 		}

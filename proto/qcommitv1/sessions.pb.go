@@ -1342,8 +1342,10 @@ type ListChangesRequest struct {
 	Prefix   string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Position *ChangePosition        `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// These are as in WatchPrefixRequest.
-	SkipExisting  bool   `protobuf:"varint,3,opt,name=skip_existing,json=skipExisting,proto3" json:"skip_existing,omitempty"`
-	PushCredit    uint32 `protobuf:"varint,4,opt,name=push_credit,json=pushCredit,proto3" json:"push_credit,omitempty"`
+	SkipExisting bool   `protobuf:"varint,3,opt,name=skip_existing,json=skipExisting,proto3" json:"skip_existing,omitempty"`
+	PushCredit   uint32 `protobuf:"varint,4,opt,name=push_credit,json=pushCredit,proto3" json:"push_credit,omitempty"`
+	// The response ends with the change that reaches this size, at most 4 MiB. Each counts as its ID plus 192 bytes.
+	SizeLimit     uint32 `protobuf:"varint,5,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1404,13 @@ func (x *ListChangesRequest) GetSkipExisting() bool {
 func (x *ListChangesRequest) GetPushCredit() uint32 {
 	if x != nil {
 		return x.PushCredit
+	}
+	return 0
+}
+
+func (x *ListChangesRequest) GetSizeLimit() uint32 {
+	if x != nil {
+		return x.SizeLimit
 	}
 	return 0
 }
@@ -3410,13 +3419,15 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12'\n" +
 	"\x0frewrite_version\x18\a \x01(\x04R\x0erewriteVersion\x12\x16\n" +
-	"\x06closed\x18\b \x01(\bR\x06closed\"\xaa\x01\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\"\xc9\x01\n" +
 	"\x12ListChangesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.v1.ChangePositionR\bposition\x12#\n" +
 	"\rskip_existing\x18\x03 \x01(\bR\fskipExisting\x12\x1f\n" +
 	"\vpush_credit\x18\x04 \x01(\rR\n" +
-	"pushCredit\"\x9f\x01\n" +
+	"pushCredit\x12\x1d\n" +
+	"\n" +
+	"size_limit\x18\x05 \x01(\rR\tsizeLimit\"\x9f\x01\n" +
 	"\x0eChangePosition\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +

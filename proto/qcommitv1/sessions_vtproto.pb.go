@@ -388,6 +388,7 @@ func (m *ListChangesRequest) CloneVT() *ListChangesRequest {
 	r.Position = m.Position.CloneVT()
 	r.SkipExisting = m.SkipExisting
 	r.PushCredit = m.PushCredit
+	r.SizeLimit = m.SizeLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2000,6 +2001,11 @@ func (m *ListChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SizeLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeLimit))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.PushCredit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushCredit))
@@ -4235,6 +4241,9 @@ func (m *ListChangesRequest) SizeVT() (n int) {
 	}
 	if m.PushCredit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PushCredit))
+	}
+	if m.SizeLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7622,6 +7631,25 @@ func (m *ListChangesRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PushCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeLimit", wireType)
+			}
+			m.SizeLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeLimit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14890,6 +14918,25 @@ func (m *ListChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PushCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeLimit", wireType)
+			}
+			m.SizeLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeLimit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -42,7 +42,8 @@ func (s *scenario) catchUp(w watcher) {
 
 func (s *scenario) countHeldSubscriptions() (count int) {
 	for _, m := range s.machines {
-		count += s.listeners[m.address].pipeline.Limiter.Subscriptions.GetHeldCost()
+		limiter := s.listeners[m.address].pipeline.Limiter
+		count += limiter.Subscriptions.GetHeldCost() + limiter.WatchQueues.GetHeldCost()
 	}
 	return count
 }

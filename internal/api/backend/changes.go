@@ -6,6 +6,12 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
+// A change of a prefix takes its session ID plus ChangeOverhead bytes of memory. MaxChangesSize bounds a response.
+const (
+	ChangeOverhead = 192
+	MaxChangesSize = 4 << 20
+)
+
 // maxPrefixCursorSize is above the size of the cursor of the largest cluster.
 const maxPrefixCursorSize = 256 << 10
 

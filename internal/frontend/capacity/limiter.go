@@ -30,8 +30,9 @@ const (
 	// SpoolCapacity bounds the declared sizes of all bodies in spool files, in bytes.
 	SpoolCapacity = 2 << 30
 
-	// Subscriptions get Options.MemoryLimit divided by subscriptionMemoryDivisor.
+	// Subscriptions get Options.MemoryLimit divided by subscriptionMemoryDivisor, and their queues a quarter of that.
 	subscriptionMemoryDivisor = 4
+	maxWatchQueuesSize        = 256 << 20
 	defaultMemoryLimit        = 4 << 30
 
 	// admission.ExecutionCapacity suits a node of up to coresPerCapacity cores. A larger one gets more in proportion,
@@ -71,6 +72,8 @@ type Limiter struct {
 	Entry, Gateway, Leader *Hop
 	// PrefixDeletes is separate from Hop.Lists, because its requests wait for writes while they hold it.
 	PrefixDeletes *Pool
+	// WatchQueues has the pushes and the changes of a prefix that wait for the slow clients of this node.
+	WatchQueues *Pool
 	// No request waits for these pools.
 	EventStreams, Subscriptions, ControlCalls, SessionCalls, UnreadInput, Spool *Pool
 
@@ -86,8 +89,9 @@ func NewLimiter(options Options) *Limiter {
 	l.Entry, l.Gateway, l.Leader = l.addHop(clusterListFactor*listCount), l.addHop(listCount), l.addHop(listCount)
 	l.PrefixDeletes = l.addPool("prefix deletes", 8, MaxQueueSize)
 	l.EventStreams = l.addPool("event streams", options.MaxEventStreamCount, 0)
-	l.Subscriptions = l.addPool("subscriptions",
-		cmp.Or(options.MemoryLimit, defaultMemoryLimit)/subscriptionMemoryDivisor, 0)
+	subscriptionMemory := cmp.Or(options.MemoryLimit, defaultMemoryLimit) / subscriptionMemoryDivisor
+	l.Subscriptions = l.addPool("subscriptions", subscriptionMemory, 0)
+	l.WatchQueues = l.addPool("queues of watches", min(subscriptionMemory/4, maxWatchQueuesSize), MaxQueueSize)
 	l.ControlCalls = l.addPool("admin, health and reflection calls", 128<<20, 0)
 	l.SessionCalls = l.addPool("gRPC calls", CallCapacity, 0)
 	l.UnreadInput = l.addPool("unread input of gRPC streams", UnreadInputCapacity, 0)

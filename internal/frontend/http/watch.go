@@ -110,7 +110,11 @@ func (e *eventStream) sendPages() error {
 		return limiter.EventStreams.Refusal
 	}
 	defer e.connection.EndEventStream()
-	memory, isAdmitted := limiter.Subscriptions.TryAcquire(key, eventStreamSize)
+	size := eventStreamSize
+	if e.prefix != nil {
+		size += e.server.pipeline.GetFeedSize()
+	}
+	memory, isAdmitted := limiter.Subscriptions.TryAcquire(key, size)
 	if !isAdmitted {
 		return limiter.Subscriptions.Refusal
 	}

@@ -2,7 +2,9 @@ package server
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -102,6 +104,35 @@ func TestSlowEventStreamHasNoGap(t *testing.T) {
 		}
 		isFirst = false
 	}
+}
+
+// endlessChanges answers each request with as many changes as it allows.
+type endlessChanges struct{ *memoryBackend }
+
+func (endlessChanges) ListChanges(_ context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	response := &pb.ListChangesResponse{Position: request.Position, HasMore: true}
+	for range request.SizeLimit / (1000 + backend.ChangeOverhead) {
+		change := &pb.SessionChange{SessionId: strings.Repeat("a", 1000), Version: request.Position.NextVersion}
+		response.Changes = append(response.Changes, change)
+		request.Position.NextVersion++
+	}
+	request.Position.NextDeleteVersion = request.Position.NextVersion
+	return response, nil
+}
+
+func TestStalledPrefixWatchesHoldOnlyChargedMemory(t *testing.T) {
+	f := startFixture(t, fixtureOptions{Backend: endlessChanges{newMemoryBackend()}, StallTimeout: time.Hour})
+	// Another token leaves this one the memory of one large response.
+	memory, _ := f.limiter.WatchQueues.TryAcquire(admission.Key{Token: "other"}, 256<<20-backend.MaxChangesSize)
+	streams := []io.Closer{f.openEventStream("/v1/watch?prefix=a"), f.openEventStream("/v1/watch?prefix=a")}
+	waitUntil(t, "one watch holds the memory, and the other waits", func() bool {
+		return f.limiter.WatchQueues.GetHeldCost() == 256<<20 && f.limiter.WatchQueues.CountWaiters() == 1
+	})
+	for _, stream := range streams {
+		stream.Close()
+	}
+	memory.Release()
+	f.waitUntilReleased(t)
 }
 
 func TestSubscriptionIsRefusedWithoutMemory(t *testing.T) {

@@ -3,23 +3,14 @@ package read
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"strings"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
-)
-
-// The partitions together return about pageChangeCount changes at once. Each gets the share of its hashes, but at least
-// minChangeCount.
-const (
-	pageChangeCount = 65536
-	minChangeCount  = 512
-	// maxChangesSize bounds the session IDs of one response.
-	maxChangesSize = 1 << 20
 )
 
 // GetNextVersion returns a version above that of every applied write, and not above that of any other.
@@ -56,10 +47,9 @@ func (v *listView) listChanges(request *pb.ListChangesRequest) (*pb.ListChangesR
 	default:
 		response.DeletesMissing = false
 	}
-	share := float64(position.LastHash-position.FirstHash) / math.MaxUint64
 	scan := changeScan{
-		position: position, limit: max(minChangeCount, int(share*pageChangeCount)), endVersion: v.nextVersion,
-		historyVersion: v.historyVersion, isShadowed: map[string]bool{},
+		position: position, sizeLimit: min(max(int(request.SizeLimit), 1), backend.MaxChangesSize),
+		endVersion: v.nextVersion, historyVersion: v.historyVersion, isShadowed: map[string]bool{},
 	}
 	if err := scan.addView(v, request.Prefix); err != nil {
 		return nil, err
@@ -73,13 +63,15 @@ func (v *listView) listChanges(request *pb.ListChangesRequest) (*pb.ListChangesR
 // changeScan merges the heads of several sources, which it receives newest first.
 type changeScan struct {
 	position       *pb.ChangePosition
-	limit          int
+	sizeLimit      int
 	historyVersion uint64
 	// isShadowed has the changed sessions of the newer sources.
 	isShadowed map[string]bool
 	// changes is complete below endVersion.
 	changes    []*pb.SessionChange
 	endVersion uint64
+	// addedSize is that of the changes since the last keepOldestChanges.
+	addedSize int
 }
 
 func (s *changeScan) addView(v *listView, prefix string) error {
@@ -118,7 +110,7 @@ func (s *changeScan) addHead(sessionID string, head format.Head, isOldestSource 
 		return
 	}
 	s.changes = append(s.changes, session.DescribeChange(strings.Clone(sessionID), head, s.historyVersion))
-	if len(s.changes)%(2*s.limit) == 0 {
+	if s.addedSize += len(sessionID) + backend.ChangeOverhead; s.addedSize >= s.sizeLimit {
 		s.keepOldestChanges()
 	}
 }
@@ -129,11 +121,12 @@ func (s *changeScan) keepOldestChanges() {
 		return cmp.Or(cmp.Compare(a.Version, b.Version), strings.Compare(a.SessionId, b.SessionId))
 	})
 	size := 0
+	s.addedSize = 0
 	for index, change := range s.changes {
-		if (index >= s.limit || size >= maxChangesSize) && change.Version > s.changes[index-1].Version {
+		if size >= s.sizeLimit && change.Version > s.changes[index-1].Version {
 			s.changes, s.endVersion = s.changes[:index], change.Version
 			return
 		}
-		size += len(change.SessionId)
+		size += len(change.SessionId) + backend.ChangeOverhead
 	}
 }
