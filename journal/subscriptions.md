@@ -1,0 +1,71 @@
+# Subscriptions and the watch of a prefix
+
+## Problem
+
+A watch was a series of long polls. Each delivery was a whole read with two barriers, a goroutine and 88 allocations, and a watcher took 12 KB. Three nodes held
+50,000 deltas/s. The target of 400,000 leaves about 20 us per delta for its commit and two deliveries. Three SDKs have to implement whatever replaces the polls.
+
+## Protocol
+
+| Option | Outcome |
+| --- | --- |
+| A new operation `subscribe`, whose catch-up the node reads and streams | Rejected. It needs its own retries, failover and flow control in each SDK, and a second path for nodes of 0.4.0. |
+| Read to the end, and then `subscribe` at that version | Rejected. A session with a commit in every round trip would never be subscribed. |
+| A read with `push_credit`, whose response is followed by pushes | Chosen. Routing, retries, cancellation and route watches apply unchanged. A node of 0.4.0 ignores the field and serves a long poll, so an upgrade needs no negotiation. |
+| Credit that the client renews | Rejected. The end of the credit ends the subscription, and the next read renews it. No SDK counts anything. |
+| A reason in the end of a subscription | Not needed: the repeated request gets the data or the error. |
+
+Every hard case has that one answer, the end of the subscription: a large commit, a slow connection, a delete, a split, a lost leadership, a changed token.
+
+The Go SDK first had the other SDKs' credit of 256 KiB. Then 5,000 watchers of one session would all read again at the same commit, so it grants the maximum and bounds its queue itself.
+
+## Where the subscribers live
+
+| Option | Outcome |
+| --- | --- |
+| On the event loop, beside the long polls | Rejected. A session with 5,000 watchers, or the loss of a partition with 250,000, would stall the loop. |
+| On followers too | Rejected. A follower learns the commit index a round later, and a client could not tell an idle session from a follower that is cut off. |
+| In the pipeline, which gets each applied entry with the results of its writes | Chosen. The loop pays one allocation per entry, and pushes share packets with acknowledgments. |
+
+The start is the only race. Holding pushes until the response is sent would be a queue. Activating only in the order of the results would fail for every read that needs a task.
+So a subscription is added before its snapshot, notes the highest version that passes, and starts only if the response covers that. Otherwise the client reads again.
+A missing session has no version to compare, and a lagging hub could have pushed the messages of a session that was created and deleted meanwhile. Its snapshot therefore carries the partition's last version.
+A prefix keeps up to 256 changes while it is pending, because a scan takes longer than the pauses of a busy prefix.
+
+The IDs are the last field of a push, behind a length that is padded to four bytes. A further subscriber on the same connection then appends only its ID.
+The hub takes 2 us per delta with two watchers, nearly all in cache misses, and allocates nothing. Ending a partition's subscriptions first ran on the task that completes commits. It now runs in steps on its own.
+
+## Truncations
+
+A head has the version of its last truncation, but not the index.
+
+| Option | Outcome |
+| --- | --- |
+| Store the last few truncations in the head | Rejected: a format change, and only a few |
+| Search the memtables for the truncating records | Exact, but only for about 10 s |
+| Search for the first live message whose commit is newer than the watcher's version | Chosen. A message that is live now and was committed by then was live then too. That works at any age, for any number of truncations, with about log n probes. |
+
+The cursor had no version, so it gets a suffix, only for watches with the option. With an old cursor, its `rewrite_version` is a valid but lower bound.
+Planted bugs cover the two cases in which the argument fails: trimmed messages, and versions from before a recovery.
+
+## The watch of a prefix
+
+| Option | Outcome |
+| --- | --- |
+| Each SDK subscribes at each partition | Rejected: the cursor, splits and paging three times |
+| A long poll that a node fans out | Rejected: each change would cost a barrier in every partition |
+| One node subscribes at each partition, and pushes merged pages | Chosen. An SDK's part is the loop of a session watch. |
+| Page a catch-up by session ID | Rejected. The cursor needs an ID per partition, and a busy session late in the order can be starved. |
+| Page by version | Chosen. A position is two numbers. The price is a scan per page, which is quadratic beyond about 70,000 changed sessions. |
+
+The runs already record after which version their tombstones are complete, for the change feed, so `deletes_missing` needed no format. An idle prefix would fall behind that version through other tenants' deletes.
+Each seal therefore advances the subscribed positions.
+
+A tester found that each slow watcher held 10 MiB of responses that no pool counted: 100 of them took 1 GiB. A range now has 2 KiB for a response and for pushes, and takes more from a pool only while it needs it. The same 100 hold 78 MiB.
+
+## Checks
+
+Recording each page as a read that starts with its watch made the search of the history checker exponential, because all those reads overlap. Pages are now checked by their versions, and against a mirror of the watcher.
+
+One test seemed to show that a prefix watch never delivered after a failover. It had skipped to a newer version, as it may.
+In the simulation, a session's watcher has a commit 3 to 25 ms after its acknowledgment by a new leader. A prefix watch takes about 255 ms when its node was cut off from its peers. Starting all ranges at once did not change that, and the cause was not found.
