@@ -21,10 +21,12 @@ func (s *Shard) Submit(submissions ...backend.Submission) {
 
 func (s *Shard) startSubmissions(batch submissionBatch) {
 	submissions, arrivedAt := batch.submissions, batch.arrivedAt
-	s.pacer.addSubmissions(s.host.Now(), len(submissions))
-	requestCount := 0
+	requestCount, watchCount := 0, 0
 	for _, submission := range submissions {
 		requestCount += max(1, len(submission.Writes))
+		if submission.Read.GetWaitMs() > 0 || submission.Read.GetPushCredit() > 0 {
+			watchCount++
+		}
 		if submission.Read != nil {
 			s.startRead(submission.Read, submission.Sink, arrivedAt)
 		}
@@ -35,6 +37,8 @@ func (s *Shard) startSubmissions(batch submissionBatch) {
 			s.results.Add(submission.Sink, nil, nil)
 		}
 	}
+	// A watcher's request follows a commit, so it would make a single writer wait for rounds that nobody shares.
+	s.pacer.addSubmissions(s.host.Now(), len(submissions)-watchCount)
 	s.node.Scheduler.Bursts.RecordRequests(requestCount)
 }
 
