@@ -68,4 +68,6 @@ A tester found that each slow watcher held 10 MiB of responses that no pool coun
 Recording each page as a read that starts with its watch made the search of the history checker exponential, because all those reads overlap. Pages are now checked by their versions, and against a mirror of the watcher.
 
 One test seemed to show that a prefix watch never delivered after a failover. It had skipped to a newer version, as it may.
-In the simulation, a session's watcher has a commit 3 to 25 ms after its acknowledgment by a new leader. A prefix watch takes about 255 ms when its node was cut off from its peers. Starting all ranges at once did not change that, and the cause was not found.
+In the simulation, a session's watcher has a commit 3 to 25 ms after its acknowledgment by a new leader. A prefix watch takes about 255 ms when its node was cut off from its peers. Starting all ranges at once did not change that, which was the first guess.
+A trace showed the cause: a leader that is cut off from its peers, but not from the client, answers route watches until it steps down. The client then returns to it once, for 125 ms.
+Every overdue request has that weakness. A barrier before the announcement would remove it, and is not built.
