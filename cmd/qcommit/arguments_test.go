@@ -62,7 +62,7 @@ func TestEveryRepeatedFlagAccumulatesOrIsRefused(t *testing.T) {
 			}
 			return
 		}
-		for _, value := range []string{flag.DefValue, "1", "json", "auto", "0/1"} {
+		for _, value := range []string{flag.DefValue, "1", "json", "auto", "0/1", "https://a.example"} {
 			if _, err := parseCommandLine(t, path, option+value); err == nil {
 				checkRefusal(t, "is repeated", path, option+value, option+"12345")
 				return

@@ -1,5 +1,5 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
-import type { HttpEndpoint } from "./http-endpoint.js";
+import { createBodyReader, type HttpEndpoint } from "./http-endpoint.js";
 import type { Interruption } from "./interruption.js";
 import { createFailure, pb, wrapBytes } from "./wire.js";
 
@@ -19,7 +19,7 @@ export class EventStream {
   readonly #decoder = new TextDecoder();
   readonly #events: EventSourceMessage[] = [];
   readonly #parser = createParser({ onEvent: (event) => this.#events.push(event) });
-  #reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+  #readChunk: (() => Promise<Uint8Array | undefined>) | undefined;
   #hasInput = false;
 
   /** `startTimeoutMs` bounds the wait for the first byte, which a node sends at once. */
@@ -34,7 +34,7 @@ export class EventStream {
   }
 
   get isOpen(): boolean {
-    return this.#reader !== undefined && !this.#controller.signal.aborted;
+    return this.#readChunk !== undefined && !this.#controller.signal.aborted;
   }
 
   /** Returns the next encoded page, or else the reason why the stream has ended. */
@@ -56,14 +56,14 @@ export class EventStream {
       const event = this.#events.shift();
       if (event) return event.event === undefined ? decodeBase64(event.data) : this.#convertEnd(event);
       interruption.startStep(this.#hasInput ? silenceTimeoutMs : this.startTimeoutMs, () => this.close());
-      if (!this.#reader) {
+      if (!this.#readChunk) {
         const response = await this.endpoint.sendRequest({ path: this.#path }, this.#controller.signal);
         if (!response.headers.get("Content-Type")?.startsWith("text/event-stream") || !response.body) {
           return this.endpoint.convertFailure(response, Buffer.from(await response.arrayBuffer()));
         }
-        this.#reader = response.body.getReader() as ReadableStreamDefaultReader<Uint8Array>;
+        this.#readChunk = createBodyReader(response, this.#controller.signal);
       }
-      const { value } = await this.#reader.read();
+      const value = await this.#readChunk();
       if (!value) return createFailure(`${this.endpoint.url} has ended the event stream`);
       this.#hasInput = true;
       this.#parser.feed(this.#decoder.decode(value, { stream: true }));

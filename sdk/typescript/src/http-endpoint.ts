@@ -45,11 +45,11 @@ export class HttpEndpoint {
       restartTimeout();
       const response = await this.sendRequest(request, controller.signal);
       const chunks: Uint8Array[] = [];
-      for (const reader = response.body?.getReader(); reader;) {
+      for (const readChunk = createBodyReader(response, controller.signal); ;) {
         restartTimeout();
-        const { value } = (await reader.read()) as { value?: Uint8Array };
-        if (!value) break;
-        chunks.push(value);
+        const chunk = await readChunk();
+        if (!chunk) break;
+        chunks.push(chunk);
       }
       const body = Buffer.concat(chunks);
       const isResult = response.ok && response.headers.get("Content-Type") === protobufType;
@@ -90,4 +90,17 @@ export class HttpEndpoint {
     const advice = "location" in globalThis ? " (if the node is reachable, check its --allowed-origins)" : "";
     return createFailure(`${this.url}: ${cause?.message || cause?.code || String(error)}${advice}`, code);
   }
+}
+
+/** Returns a function that reads the next chunk, or undefined at the end. It fails once `signal` is aborted. */
+export function createBodyReader(response: Response, signal: AbortSignal): () => Promise<Uint8Array | undefined> {
+  const reader = response.body?.getReader() as ReadableStreamDefaultReader<Uint8Array> | undefined;
+  // In Node.js, the abort of a completely received body neither fails nor ends its reads.
+  signal.addEventListener("abort", () => void reader?.cancel().catch(() => undefined));
+  return async () => {
+    signal.throwIfAborted();
+    const chunk = (await reader?.read())?.value;
+    signal.throwIfAborted();
+    return chunk;
+  };
 }

@@ -1,4 +1,5 @@
 // What only the transport over fetch does. Its option `fetch` stands for the network and for proxies.
+import { setTimeout } from "node:timers/promises";
 import { expect, test, vi } from "vitest";
 import loadXxhash from "xxhash-wasm";
 import * as qcommit from "../src/index.js";
@@ -81,6 +82,18 @@ test("receives many commits through one event stream", async () => {
   }
   const paths = sendRequest.mock.calls.map(([url]) => new URL(url).pathname);
   expect(paths.filter((path) => path !== "/v1/ping")).toEqual(["/v1/read", "/v1/watch"]);
+});
+
+test("continues a watch whose event stream was completely received during a slow page", async () => {
+  const client = await cluster.connect({ endpoints: cluster.urls });
+  await cluster.client.commit("slow", ["0"]);
+  const received: string[] = [];
+  for await (const page of client.watch("slow")) {
+    received.push(...decodeMessages(page));
+    if (page.nextIndex < 3) await cluster.client.commit("slow", [`${page.nextIndex}`], { close: page.nextIndex === 2 });
+    if (page.nextIndex === 2) await setTimeout(3000);
+  }
+  expect(received).toEqual(["0", "1", "2"]);
 });
 
 test("connects past dead endpoints, and names the cause if none is usable", async () => {
