@@ -12,18 +12,21 @@ const (
 	workPerSender = 32
 	// readWork is the work of a read from memory with its send.
 	readWork = 3
+	// sendsPerRead is the number of streams that may overtake the first waiting read.
+	sendsPerRead = 8
 )
 
 // sendQueue holds the streams that have new responses and the reads that have a snapshot, and shares that work among a
-// few tasks. Streams go first, so that no number of reads delays the acknowledgment of a commit.
+// few tasks. The two take turns, so that a storm of reads does not delay the acknowledgment of a commit, and endless
+// pushes starve no read.
 type sendQueue struct {
 	tasks          *sched.TaskPool
 	maxSenderCount int
 
-	mutex       sync.Mutex // guards the fields below
-	streams     stagedList[*Stream]
-	reads       stagedList[*query]
-	senderCount int
+	mutex                       sync.Mutex // guards the fields below
+	streams                     stagedList[*Stream]
+	reads                       stagedList[*query]
+	senderCount, sendsSinceRead int
 }
 
 // stagedList is a queue whose new values can be taken only after publishValues. Until then a stream collects more
@@ -42,9 +45,11 @@ func (l *stagedList[T]) publishValues() int {
 	return l.publishedCount - l.takenCount
 }
 
+func (l *stagedList[T]) isEmpty() bool { return l.takenCount == l.publishedCount }
+
 // takeValue returns the zero value if there is no published one.
 func (l *stagedList[T]) takeValue() (value T) {
-	if l.takenCount < l.publishedCount {
+	if !l.isEmpty() {
 		value, l.values[l.takenCount] = l.values[l.takenCount], value
 		l.takenCount++
 	}
@@ -119,8 +124,12 @@ func (q *sendQueue) sendNext() bool {
 func (q *sendQueue) takeWork() (s *Stream, read *query) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if s = q.streams.takeValue(); s == nil {
-		read = q.reads.takeValue()
+	if q.sendsSinceRead < sendsPerRead || q.reads.isEmpty() {
+		s = q.streams.takeValue()
+		q.sendsSinceRead++
+	}
+	if s == nil {
+		read, q.sendsSinceRead = q.reads.takeValue(), 0
 	}
 	if s == nil && read == nil {
 		q.senderCount--
