@@ -12,7 +12,15 @@ import { InFlightLimit } from "./in-flight-limit.js";
 import { Interruption } from "./interruption.js";
 import type { Subscription, Transport } from "./transport.js";
 import type { ClientOptions, ListOptions, Page, RequestOptions, SessionList, WriteOptions } from "./types.js";
-import { convertFailure, createFailure, getResult, isAccessFailure, isLeaderFailure, pb } from "./wire.js";
+import {
+  convertFailure,
+  createFailure,
+  getResult,
+  isAccessFailure,
+  isBackpressure,
+  isLeaderFailure,
+  pb,
+} from "./wire.js";
 import { computeXxh64 } from "./xxh64.js";
 
 /** How long an endpoint has to answer `connect` before the next is also asked, and the delay after its failure. */
@@ -193,6 +201,7 @@ export class FetchTransport implements Transport {
         const result = await this.#runAttempt(call, interruption, timeoutMs);
         this.#slots.releaseSlot(interruption);
         if (!("code" in result)) return result;
+        call.isOutcomeUnknown ||= mayHideAppliedRequest(call, result);
         const delayMs = call.recordFailure(result, true, this.options.failOnBufferFull);
         if (delayMs === undefined) throw call.createError(result);
         call.lastFailure = result;
@@ -223,6 +232,17 @@ export class FetchTransport implements Transport {
     if (result.code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED) result.isExpired = false;
     return result;
   }
+}
+
+/**
+ * A browser sends a request again if a reused connection closes without a response, and returns only the second
+ * response. Most errors follow the node's search for the commit ID or sequence, and so still cover the first request.
+ */
+function mayHideAppliedRequest({ commitId }: Call, failure: pb.Error): boolean {
+  const userAgent = (globalThis as { navigator?: { userAgent: string } }).navigator?.userAgent ?? "Node.js";
+  if (commitId === undefined || userAgent.startsWith("Node.js")) return false;
+  const isSequenceForgotten = failure.code === pb.ErrorCode.ERROR_CODE_WRITER_FENCED && commitId === "";
+  return isSequenceForgotten || isLeaderFailure(failure) || isBackpressure(failure);
 }
 
 async function postOperation(

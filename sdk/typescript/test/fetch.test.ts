@@ -1,6 +1,6 @@
 // What only the transport over fetch does. Its option `fetch` stands for the network and for proxies.
 import { setTimeout } from "node:timers/promises";
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import loadXxhash from "xxhash-wasm";
 import * as qcommit from "../src/index.js";
 import { computeXxh64 } from "../src/xxh64.js";
@@ -61,6 +61,21 @@ test("reports a refusal after a lost response as an unknown outcome", async () =
   const writer = await (await connectWithSteps(fetch, loseResponse, takeOver)).acquireWriter("refused");
   await expect(writer.commit(["b"])).rejects.toMatchObject({ code: "outcome_unknown", isFenced: true });
   expect(decodeMessages(await cluster.client.readAll("refused"))).toEqual(["a", "b"]);
+});
+
+test("allows for a request that a browser has sent twice", async () => {
+  vi.stubGlobal("navigator", { userAgent: "Mozilla/5.0" });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const resendAfterTakeover: Fetch = async (url, init) => {
+    await fetch(url, init);
+    await cluster.client.acquireWriter("resent");
+    return fetch(url, init);
+  };
+  const client = await connectWithSteps(fetch, resendAfterTakeover, fetch, ...Array<Fetch>(50).fill(answerWith(429)));
+  const writer = await client.acquireWriter("resent");
+  await expect(writer.commit(["stored"])).rejects.toMatchObject({ code: "outcome_unknown", isFenced: true });
+  await expect(client.commit("resent", ["a"], { expectedVersion: 0 })).rejects.toThrow(qcommit.VersionConflictError);
+  await expect(client.commit("resent", ["a"], { timeoutMs: 300 })).rejects.toThrow(qcommit.OutcomeUnknownError);
 });
 
 test("watches by long polls if a proxy withholds event streams", async () => {
