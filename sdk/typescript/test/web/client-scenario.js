@@ -1,5 +1,5 @@
 // Uses every method of the client, in whichever runtime has loaded it. web-runtimes.test.ts checks the result.
-import { QcommitClient, VersionConflictError, WriterFencedError } from "qcommit";
+import { QcommitClient, VersionConflictError } from "qcommit";
 
 const getError = (promise) => promise.then(String, (error) => error);
 
@@ -34,7 +34,11 @@ export async function runClientScenario(endpoints, prefix) {
   client.close();
   return {
     messages: [String(text), empty.length, large.every((byte, index) => byte === bytes[index])],
-    errors: [conflict instanceof VersionConflictError, fenced instanceof WriterFencedError, aborted.code],
+    errors: [
+      conflict instanceof VersionConflictError,
+      fenced.code === "outcome_unknown" && fenced.isFenced,
+      aborted.code,
+    ],
     pages,
     status: [String(metadata), flushed, sessions[0].sessionId === id, deletedCount],
     withoutUrl: (await getError(QcommitClient.connect({ endpoints: ["127.0.0.1:1"] }))).code,
