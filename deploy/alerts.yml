@@ -107,11 +107,13 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the store calls of {{ $labels.instance }} fail."
           action: "See Store outage in the runbook."
       - alert: QcommitOverloaded
-        expr: sum by (job) (rate(qcommit_overload_refusals_total[1m])) > 1
+        expr: >-
+          sum by (job) (rate(qcommit_overload_refusals_total[1m])) > 1
+          or sum by (job) (rate(qcommit_overload_withheld_credits_total[1m])) > 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Overloaded nodes refuse {{ $value | humanize }} attempts per second."
+          summary: "Overloaded nodes refuse {{ $value | humanize }} attempts per second, or withhold as many credits."
           action: "Lower the load, or add nodes."
       - alert: QcommitErasureOverdue
         expr: qcommit_oldest_pending_erasure_seconds > 86400

@@ -114,6 +114,7 @@ func (r *request) finish(response *pb.Response) { r.finishWithTimes(response, ba
 func (r *request) finishWithTimes(response *pb.Response, times backend.WriteTimes) {
 	if r.execution.ReleaseWrite(r.caller.queueClient, r.timeout) {
 		response.WithholdsCredit = true // A gateway also passes on that of the leader.
+		r.token.CountWithheldCredit()
 	}
 	record := r.newReport(response.Error)
 	record.StartTime, record.WriteTimes = r.startTime, times

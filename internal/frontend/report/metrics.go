@@ -52,6 +52,7 @@ type metrics struct {
 	droppedConnections   *prometheus.CounterVec
 
 	tokenRequests, tokenBytes, tokenErrors, tokenQueueTime, tokenRefusals *prometheus.CounterVec
+	tokenWithheldCredits                                                  *prometheus.CounterVec
 	// tokens maps a name to its *Token.
 	tokens sync.Map
 }
@@ -60,8 +61,12 @@ type metrics struct {
 type Token struct {
 	Name                                         string
 	requests, bytes, errors, queueTime, refusals prometheus.Counter
+	withheldCredits                              prometheus.Counter
 	slowLogLimit, denialLogLimit                 *rate.Limiter
 }
+
+// CountWithheldCredit counts a response with withholds_credit.
+func (t *Token) CountWithheldCredit() { t.withheldCredits.Inc() }
 
 func newMetrics(registerer prometheus.Registerer, credentials *security.Config) *metrics {
 	factory := promauto.With(registerer)
@@ -93,6 +98,8 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 	m.tokenErrors = newTokenCounter("qcommit_token_errors_total", "Errors other than version_conflict and not_found.")
 	m.tokenQueueTime = newTokenCounter("qcommit_token_queue_seconds_total", "Time that requests waited for capacity.")
 	m.tokenRefusals = newTokenCounter("qcommit_overload_refusals_total", "Attempts refused for lack of capacity.")
+	m.tokenWithheldCredits = newTokenCounter("qcommit_overload_withheld_credits_total",
+		"Responses that asked an SDK to keep further writes waiting.")
 	m.streamWriteDurations = m.durations.WithLabelValues(ProtocolStream, OperationWrite)
 	errorCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "qcommit_request_errors_total", Help: "Failed requests by error code.",
@@ -126,8 +133,9 @@ func (m *metrics) getToken(name string) *Token {
 			queueTime: m.tokenQueueTime.WithLabelValues(label),
 			refusals:  m.tokenRefusals.WithLabelValues(label),
 
-			slowLogLimit:   newLogLimit(SlowLogRate),
-			denialLogLimit: newLogLimit(denialLogRate),
+			withheldCredits: m.tokenWithheldCredits.WithLabelValues(label),
+			slowLogLimit:    newLogLimit(SlowLogRate),
+			denialLogLimit:  newLogLimit(denialLogRate),
 		})
 	}
 	return token.(*Token)
