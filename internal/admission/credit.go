@@ -13,10 +13,11 @@ func (q *Queue[T]) ShouldWithholdCredit(grant Grant, client any, maxWait, target
 	if meter.longestWait < maxWait {
 		return false
 	}
-	clientCost := grant.cost
-	if waiting := group.children[client]; waiting != nil {
-		clientCost += waiting.queuedCost
+	// A client that has no other request here adds little, and a window could make its next one wait for a slow one.
+	waiting := group.children[client]
+	if waiting == nil {
+		return false
 	}
-	cost := min(group.queuedCost, clientCost*group.waiting.Len())
+	cost := min(group.queuedCost, (grant.cost+waiting.queuedCost)*group.waiting.Len())
 	return meter.estimateRoughDuration(cost) >= targetWait
 }

@@ -82,7 +82,8 @@ type Waiter[T any] struct {
 //     refusals, the most urgent one is the oldest, and round-robin keeps its turns. A quiet client always does.
 //     A request that has already had its turn (Request.IsResumed) comes first.
 //  4. A request expires unless it can be finished within three quarters of its timeout. The group's throughput
-//     predicts the execution time, which counts for at most half of it.
+//     predicts the execution time, which counts for at most half of it. Under rule 6 it counts in full, and the
+//     request must be finished within half of its timeout.
 //  5. A queue is bounded by maxQueueSize for each token. While a group refuses a third of its requests, its
 //     queue is also bounded by what it serves in half of a request's timeout. A bound applies to the clients that
 //     have at least an equal part of it, and twice maxQueueSize to all. Both shrink so that a token gets at most

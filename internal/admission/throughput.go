@@ -23,7 +23,7 @@ type throughputMeter struct {
 	hasExcess bool
 	// roughCostPerSecond is also known during the first two periods, when a stall can lower it.
 	roughCostPerSecond float64
-	// longestWait is the longest time that a new request was predicted to take until its release.
+	// longestWait is the longest time that a new request has been predicted to take until its release.
 	longestWait time.Duration
 }
 
