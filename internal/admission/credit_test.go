@@ -36,7 +36,8 @@ func TestCreditIsWithheldBeforeTheFirstRefusal(t *testing.T) {
 func TestQueueThatEndsInTimeWithholdsNoCredit(t *testing.T) {
 	for name, test := range map[string]struct{ offeredCount, capacity int }{"stall": {8, 0}, "burst": {20, 10}} {
 		m := newPartitionModel()
-		if m.runUntilWithheld(time.Second, test.offeredCount, test.capacity) || m.runUntilWithheld(6*time.Second, 8, 10) {
+		if m.runUntilWithheld(time.Second, test.offeredCount, test.capacity) ||
+			m.runUntilWithheld(6*time.Second, 8, 10) {
 			t.Errorf("%s: credit is withheld at %v", name, m.now)
 		}
 	}
@@ -55,6 +56,6 @@ func TestCreditReturnsBelowTheTargetWaitAndLimitEndsWithTheQueue(t *testing.T) {
 	m.runLoad(time.Second, 0, 10)
 	results = append(results, m.runUntilWithheld(time.Second, 20, 10))
 	if expected := []bool{true, false, false}; !slices.Equal(results, expected) {
-		t.Errorf("withheld with queues of 500 ms, 100 ms and a new one of 1 s: %v, expected %v", results, expected)
+		t.Errorf("withheld at 500 ms, 100 ms and in a new queue: %v, expected %v", results, expected)
 	}
 }
