@@ -41,7 +41,7 @@ type Node struct {
 	HasBacklog bool
 	// IsSaturated reports a recent backlog. It affects only the order of succession.
 	IsSaturated bool
-	// IsSettling reports that a slow or saturated node has just gained a leadership. It receives the next one only when
+	// IsSettling reports that a slow or saturated node has just gained or lost a leadership. It receives one only when
 	// the measurements show that it has room, or if it is not saturated and the transfer relieves a backlog.
 	IsSettling bool
 	// Cost is the utilization per unit of load. It is positive; see CostModel.

@@ -263,3 +263,14 @@ func TestBacklogThatAllNodesThenReportHasNoPenalty(t *testing.T) {
 		}
 	}
 }
+
+func TestSaturatedNodeReceivesNothingJustAfterItWasRelieved(t *testing.T) {
+	model := CostModel{nodes: map[uint64]nodeCost{
+		1: {penalty: 0.5, isSaturated: true, leaderCount: 4, timeSinceTransfer: time.Hour},
+	}}
+	nodes := make([]Node, 1)
+	model.UpdateNodes(nodes, []Measurement{{NodeID: 1, LeaderCount: 3, Utilization: 1}}, 250*time.Millisecond)
+	if !nodes[0].IsSettling {
+		t.Errorf("got %+v; expected IsSettling", nodes[0])
+	}
+}

@@ -49,11 +49,11 @@ type CostModel struct {
 
 type nodeCost struct {
 	// penalty is the fraction by which the node's cost exceeds the common one.
-	penalty                          float64
-	hasBacklog                       bool
-	isSaturated                      bool
-	leaderCount                      int
-	timeSinceElection, timeSinceGain time.Duration
+	penalty                              float64
+	hasBacklog                           bool
+	isSaturated                          bool
+	leaderCount                          int
+	timeSinceElection, timeSinceTransfer time.Duration
 	// unconfirmedPenalty is not yet part of penalty.
 	unconfirmedPenalty, lastCommitSeconds float64
 	backlogDuration                       time.Duration
@@ -64,9 +64,9 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 	if measured.HasWonElection && !n.isSaturated {
 		n.timeSinceElection = 0
 	}
-	n.timeSinceGain += elapsed
-	if measured.LeaderCount > n.leaderCount {
-		n.timeSinceGain = 0
+	n.timeSinceTransfer += elapsed
+	if measured.LeaderCount != n.leaderCount {
+		n.timeSinceTransfer = 0
 	}
 	n.leaderCount = measured.LeaderCount
 	if measured.WaitsForFollower {
@@ -138,7 +138,7 @@ func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapse
 		cost := c.nodes[measured.NodeID].addMeasurement(measured, medianSeconds, elapsed)
 		node.Cost, node.Penalty = commonCost, cost.penalty
 		node.HasBacklog, node.IsSaturated = cost.hasBacklog, cost.isSaturated
-		node.IsSettling = (node.IsSlow || node.IsSaturated) && cost.timeSinceGain < settlingTime
+		node.IsSettling = (node.IsSlow || node.IsSaturated) && cost.timeSinceTransfer < settlingTime
 		costs[measured.NodeID] = cost
 	}
 	c.nodes = costs
