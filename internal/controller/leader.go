@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/replication"
 )
 
 // leaderEnvironment is all that a leader uses of its node. It outlives the terms.
@@ -159,6 +160,7 @@ func (l *leader) takeStep() {
 	elapsed := now - l.lastStep
 	l.lastStep = now
 	draft := l.clusterMap.NewDraft()
+	l.followTermGaps(draft)
 	l.updateNodes(draft, now, elapsed)
 	l.observations.followReports(draft)
 	l.observations.trackReplicaLag(&draft.Map, now, getLagTimeout(l.agent))
@@ -186,6 +188,14 @@ func (l *leader) takeStep() {
 	}
 	data := clustermap.EncodeRecord(update)
 	l.postToLoop(func() { l.machine.proposeUpdate(base, data) })
+}
+
+// followTermGaps starts a new epoch after each start of an unverified quorum. Its disks may be old, and the absent
+// voter may then return with a higher version of the map, which every node would prefer to this controller's.
+func (l *leader) followTermGaps(draft *clustermap.Draft) {
+	if epoch := l.term - l.term%replication.TermGap; epoch > draft.Epoch {
+		draft.Epoch, draft.IsChanged = epoch, true
+	}
 }
 
 // updateHints keeps a former leader as the hint while it is reachable, because it redirects.

@@ -14,7 +14,7 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 		isUnverified bool
 		timeout      time.Duration
 		expectedTerm uint64
-	}{{false, timeouts.RejoinSilence, 7}, {true, timeouts.LateVoter, 7 + termGap}} {
+	}{{false, timeouts.RejoinSilence, 7}, {true, timeouts.LateVoter, 7 + TermGap}} {
 		f := newFixture(t, 1)
 		c := startRejoinCheck(f)
 		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isUnverified}

@@ -19,11 +19,12 @@ import (
 // The absent voter then has the only copy of acknowledged commits. See journal/cold-starts.md.
 //
 //  1. The quorum waits timeouts.LateVoter for that voter, whose log then wins the election.
-//  2. Otherwise it skips termGap terms, so that no entry can be mistaken for one of the lost history.
+//  2. Otherwise it skips TermGap terms, so that no entry can be mistaken for one of the lost history.
 //  3. A replica never accepts a log or a snapshot that contradicts its committed entries. Its node
 //     keeps the WAL for an operator, as does a node of the quorum whose disk later proves old.
 const (
-	termGap = 1000
+	// TermGap is the number of terms in rule 2.
+	TermGap = 1000
 	// maxUnverifiedQuorumStartCount bounds the starts that a checkpoint records.
 	maxUnverifiedQuorumStartCount = 16
 )
@@ -42,7 +43,7 @@ type unverifiedQuorumStarts struct {
 
 func (c *unverifiedQuorumStarts) recordAppliedEntry(entry *raftpb.Entry) {
 	term, count := entry.GetTerm(), len(c.firstEntries)
-	if term >= c.appliedTerm+termGap && (count == 0 || term > c.firstEntries[count-1].Term) {
+	if term >= c.appliedTerm+TermGap && (count == 0 || term > c.firstEntries[count-1].Term) {
 		c.firstEntries = append(c.firstEntries, &rpb.EntryPosition{Term: term, Index: entry.GetIndex()})
 		c.firstEntries = slices.Delete(c.firstEntries, 0, max(0, count+1-maxUnverifiedQuorumStartCount))
 	}
@@ -125,7 +126,7 @@ func (c *RejoinCheck) chooseStartTerm() (term uint64, isUnverifiedQuorumStart bo
 	view := c.buildView()
 	for _, voter := range view.OtherVoters {
 		if !voter.HasReported && c.startWait.isQuorumUnverified && !view.IsLearner {
-			return c.AdoptedTerm() + termGap, true
+			return c.AdoptedTerm() + TermGap, true
 		}
 	}
 	return c.AdoptedTerm(), false
