@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type machine struct {
 	process  *simsched.Process
 	node     *node.Node
 	handlers [transport.ChannelCount]transport.Handler
+	// shardCount, unless 0, replaces the random count of the next start.
+	shardCount int
 	// retentionFlag, unless 0, is the --retention of the next start.
 	retentionFlag time.Duration
 	// supportedVersion, unless 0, is the format version of the binary of the next start.
@@ -83,13 +86,17 @@ func runCluster(t *testing.T, nodeCount int, test func(c *testCluster)) {
 // runInitializedCluster also initializes the cluster and commits one message to each session.
 func runInitializedCluster(t *testing.T, nodeCount int, test func(c *testCluster)) {
 	runCluster(t, nodeCount, func(c *testCluster) {
-		if _, err := c.initialize(false); err != nil {
-			c.Fatal(err)
-		}
-		c.waitUntilSettled(nodeCount)
-		c.commitToSessions()
+		c.initializeWithSessions()
 		test(c)
 	})
+}
+
+func (c *testCluster) initializeWithSessions() {
+	if _, err := c.initialize(false); err != nil {
+		c.Fatal(err)
+	}
+	c.waitUntilSettled(len(c.machines))
+	c.commitToSessions()
 }
 
 func (c *testCluster) addMachines(count int) {
@@ -123,7 +130,7 @@ func (m *machine) start() {
 	settings.SegmentSize = 256 << 10
 	settings.MemoryCacheSize = 16 << 20
 	settings.DiskCacheSize = 0
-	settings.ShardCount = 1 + int(process.Uint64()%3)
+	settings.ShardCount = cmp.Or(m.shardCount, 1+int(process.Uint64()%3))
 	settings.SupportedFormatVersion = m.supportedVersion
 	if m.retentionFlag != 0 {
 		settings.Retention, settings.ExplicitFlagNames = m.retentionFlag, []string{"retention"}

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -286,8 +287,21 @@ func TestRecoverRefusesSurvivorOlderThanBucket(t *testing.T) {
 	})
 }
 
+// Each shard sends its own heartbeats.
 func TestIdleClusterSendsFewFramesAndDetectsPause(t *testing.T) {
-	runInitializedCluster(t, 9, func(c *testCluster) {
+	for shardCount, maxRate := range map[int]int{1: 15, 8: 45} {
+		t.Run(fmt.Sprint(shardCount, " shards"), func(t *testing.T) { testIdleCluster(t, shardCount, maxRate) })
+	}
+}
+
+func testIdleCluster(t *testing.T, shardCount, maxRate int) {
+	runCluster(t, 9, func(c *testCluster) {
+		for _, m := range c.machines {
+			m.kill()
+			m.shardCount = shardCount
+			m.start()
+		}
+		c.initializeWithSessions()
 		getTerms := func() (terms []uint64) {
 			for _, m := range c.machines {
 				for _, group := range m.node.Host().Groups() {
@@ -303,8 +317,8 @@ func TestIdleClusterSendsFewFramesAndDetectsPause(t *testing.T) {
 			return time.Millisecond
 		}
 		c.sleep(10 * time.Second)
-		if rate := frameCount / 10 / len(c.machines); rate > 15 {
-			c.Errorf("an idle node sends %d messages per second, expected at most 15", rate)
+		if rate := frameCount / 10 / len(c.machines); rate > maxRate {
+			c.Errorf("an idle node sends %d messages per second, expected at most %d", rate, maxRate)
 		}
 		for range 3 {
 			c.checkSessions(1)

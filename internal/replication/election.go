@@ -110,7 +110,7 @@ func (e *election) getVoteTimeout() time.Duration {
 		if member.ReplicaId == e.replicaID {
 			continue
 		}
-		roundTrip := e.host.GetMemberPeer(member).RoundTrips.GetNewestLatency(e.host.Now())
+		roundTrip := e.host.GetMemberPeer(member).Contact.RoundTrips.GetNewestLatency(e.host.Now())
 		if roundTrip <= timeouts.LeaderSilence {
 			timeout = max(timeout, 2*roundTrip)
 		}

@@ -122,7 +122,7 @@ func TestVoteTimeoutFollowsTheRoundTrip(t *testing.T) {
 		{8 * time.Second, 0, timeouts.Vote},
 	} {
 		f, e := newFollowerElection(t, 3)
-		f.peers[2].RoundTrips.AddSample(f.now-test.age, test.roundTrip)
+		f.peers[2].Contact.RoundTrips.AddSample(f.now-test.age, test.roundTrip)
 		if actual := e.getVoteTimeout(); actual != test.expected {
 			t.Errorf("%+v: the timeout is %v", test, actual)
 		}

@@ -100,7 +100,7 @@ func (c *Connections) handleFrame(received receivedFrame) {
 	if received.content == nil {
 		return
 	}
-	p.RoundTrips.RecordProbes(now, frame)
+	p.Contact.RoundTrips.RecordProbes(now, frame)
 	if frame.IsDegraded {
 		c.options.Verifier.RequestWrite()
 	}

@@ -47,12 +47,13 @@ type Options struct {
 //
 // Methods that are marked as exclusive run only in such a callback. Any task may call the others.
 type Set struct {
-	options  Options
-	loops    []*Loop
-	table    *replication.ShardTable
-	metrics  *replication.Metrics
-	contacts *peers.Contacts
-	failure  atomic.Pointer[error]
+	options       Options
+	loops         []*Loop
+	table         *replication.ShardTable
+	metrics       *replication.Metrics
+	contacts      *peers.Contacts
+	failure       atomic.Pointer[error]
+	syncLatencies peers.LatencySamples
 	// lastActivity is the time.Duration of the last Loop.NoteActivity.
 	lastActivity atomic.Int64
 	// busyTime is the last result of GetBusyTime.
@@ -222,22 +223,6 @@ func (s *Set) CompareHealth() (ofPeers peers.HealthFlags) {
 		ofPeers |= l.connections.compareHealth()
 	}
 	return ofPeers
-}
-
-// GetLatencies returns each latency of the last seconds from the loop on which its median is highest. It is exclusive.
-func (s *Set) GetLatencies() (highest peers.Latencies) {
-	keepHigher := func(summary *peers.LatencySummary, other peers.LatencySummary) {
-		if other.Median > summary.Median {
-			*summary = other
-		}
-	}
-	for _, l := range s.loops {
-		latencies := l.connections.getLatencies()
-		keepHigher(&highest.RoundTrip, latencies.RoundTrip)
-		keepHigher(&highest.LoopDelay, latencies.LoopDelay)
-		keepHigher(&highest.Sync, latencies.Sync)
-	}
-	return highest
 }
 
 // GetBusyTime returns a total that grows, between two calls, by the duration of the iterations of the busiest loop. It

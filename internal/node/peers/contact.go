@@ -18,6 +18,7 @@ const observedBootCount = 4
 // that its disk has reached. It is safe for concurrent use.
 type Contact struct {
 	CatchUpWindow CatchUpWindow
+	RoundTrips    RoundTrips
 	// IsChecked is true once the positions that the node has observed were compared with the local disk.
 	IsChecked atomic.Bool
 	// keepaliveLoopCount is the number of event loops that send keepalives to the node.

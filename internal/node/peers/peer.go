@@ -38,7 +38,6 @@ type Peer struct {
 	// WallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
 	WallTime   int64
 	Keepalives Keepalives
-	RoundTrips RoundTrips
 	Health     Health
 
 	Outbox Outbox
@@ -80,7 +79,8 @@ func (p *Peer) SuggestAddress(now time.Duration, address string) {
 // RecordAdmission follows Contacts.AdmitFrame.
 func (p *Peer) RecordAdmission(now time.Duration, frame *rpb.Frame, admission Admission) {
 	if p.bootID != admission.bootID {
-		p.IsConnected, p.Keepalives.isReceiving, p.RoundTrips.isEchoDue = false, false, false
+		p.IsConnected, p.Keepalives.isReceiving = false, false
+		p.Contact.RoundTrips.cancelEcho()
 	}
 	p.handshake = admission.handshake
 	if p.Address != frame.FromAddress {
@@ -114,5 +114,5 @@ func (p *Peer) FillFrame(now time.Duration, frame *rpb.Frame) {
 	}
 	// The recipient acts on the last frame of any loop, so the flag describes the node.
 	frame.SendsKeepalives = p.Contact.keepaliveLoopCount.Load() > 0 && !frame.IsIdle
-	p.RoundTrips.fillFrame(now, frame)
+	p.Contact.RoundTrips.fillFrame(now, frame)
 }
