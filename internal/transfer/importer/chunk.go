@@ -45,6 +45,8 @@ type chunk struct {
 	sessionState
 	// isContinuation is set if the input has earlier messages of the session.
 	isContinuation bool
+	// hasSuccessor is set if the next line of an export continues the session.
+	hasSuccessor bool
 	// followsUnreadInput is set if damaged input may have earlier messages of the session.
 	followsUnreadInput bool
 	// flushedCount is the number of live messages before firstIndex that the output of extract omits.

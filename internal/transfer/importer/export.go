@@ -50,6 +50,9 @@ func (p *parser) parseExport(line []byte) error {
 		current.sessionState = next.sessionState
 		return nil
 	}
+	if next.isContinuation {
+		current.hasSuccessor = true
+	}
 	return p.replaceCurrent(next)
 }
 

@@ -31,16 +31,22 @@ func (s *sessionState) applyRequest(request *client.CommitRequest) {
 }
 
 // addMissingState sets each part of the state of c that the session lacks, and reports whether there is one. An import
-// replaces nothing.
+// replaces nothing, except a TTL that would delete the session earlier than that of the input.
 func (w *writer) addMissingState(c *chunk, request *client.CommitRequest) bool {
 	if len(w.state.metadata) == 0 {
 		request.Metadata = c.metadata
 	}
-	if w.state.ttlMilliseconds == 0 && c.ttlMilliseconds != 0 {
+	if w.state.ttlMilliseconds == 0 && c.ttlMilliseconds != 0 || w.expiresBefore(c) {
 		request.TtlMs = new(c.ttlMilliseconds)
 	}
 	request.Close = c.isClosed && !w.state.isClosed
 	return request.Metadata != nil || request.TtlMs != nil || request.Close
+}
+
+// expiresBefore reports whether c ends an exported session that has a longer TTL than the stored one, or none.
+func (w *writer) expiresBefore(c *chunk) bool {
+	return len(c.commits) > 0 && !c.hasSuccessor && w.state.ttlMilliseconds != 0 &&
+		(c.ttlMilliseconds == 0 || c.ttlMilliseconds > w.state.ttlMilliseconds)
 }
 
 // completeState sets the state and the last time of c if no commit of its messages has done so. Any commit of another
@@ -63,7 +69,7 @@ func (w *writer) completeState(ctx context.Context, c *chunk) error {
 		}
 	}
 	reportDifference(c.metadata != nil && !bytes.Equal(c.metadata, w.state.metadata), "metadata")
-	reportDifference(c.ttlMilliseconds != 0 && c.ttlMilliseconds != w.state.ttlMilliseconds, "TTL")
+	reportDifference(c.ttlMilliseconds != 0 && c.ttlMilliseconds != w.state.ttlMilliseconds || w.expiresBefore(c), "TTL")
 	reportDifference(c.isClosed && !w.state.isClosed, "open state")
 	return nil
 }

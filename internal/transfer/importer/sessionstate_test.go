@@ -111,3 +111,26 @@ func TestUnfinalizedClusterGetsAnExportWithoutItsTimes(t *testing.T) {
 		t.Errorf("the import of a closed session returned %v, expected the cluster's refusal", err)
 	}
 }
+
+func TestContinuedSessionGetsTheLongerLifetime(t *testing.T) {
+	cluster := startClient(t)
+	for inputTTL, expectedTTL := range map[int]uint64{0: 0, 1_000_000: 5_000_000, 9_000_000: 9_000_000} {
+		id := fmt.Sprint("s", inputTTL)
+		request := &client.CommitRequest{SessionId: id, Messages: [][]byte{[]byte("1")}, TtlMs: new(uint64(5_000_000))}
+		if _, err := cluster.Commit(t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+		line := fmt.Sprintf(`{"session_id":%q,"first_index":0,"encoding":"json","messages":[1,2],"ttl_ms":%d}`,
+			id, inputTTL)
+		options := Options{
+			Format: FormatExport, Parallelism: 1, Progress: new(Progress), ReportError: func(err error) { t.Error(err) },
+			ReportWarning: func(string) {},
+		}
+		if err := Import(t.Context(), cluster, []Source{newSource("export", line)}, options); err != nil {
+			t.Fatal(err)
+		}
+		if head, err := cluster.Stat(t.Context(), &client.StatRequest{SessionId: id}); head.GetTtlMs() != expectedTTL {
+			t.Errorf("an input TTL of %d left the head %v (%v), expected a TTL of %d", inputTTL, head, err, expectedTTL)
+		}
+	}
+}
