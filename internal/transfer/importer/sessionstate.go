@@ -69,7 +69,8 @@ func (w *writer) completeState(ctx context.Context, c *chunk) error {
 		}
 	}
 	reportDifference(c.metadata != nil && !bytes.Equal(c.metadata, w.state.metadata), "metadata")
-	reportDifference(c.ttlMilliseconds != 0 && c.ttlMilliseconds != w.state.ttlMilliseconds || w.expiresBefore(c), "TTL")
+	hasOtherTTL := c.ttlMilliseconds != 0 && c.ttlMilliseconds != w.state.ttlMilliseconds
+	reportDifference(hasOtherTTL || w.expiresBefore(c), "TTL")
 	reportDifference(c.isClosed && !w.state.isClosed, "open state")
 	return nil
 }

@@ -123,8 +123,8 @@ func TestContinuedSessionGetsTheLongerLifetime(t *testing.T) {
 		line := fmt.Sprintf(`{"session_id":%q,"first_index":0,"encoding":"json","messages":[1,2],"ttl_ms":%d}`,
 			id, inputTTL)
 		options := Options{
-			Format: FormatExport, Parallelism: 1, Progress: new(Progress), ReportError: func(err error) { t.Error(err) },
-			ReportWarning: func(string) {},
+			Format: FormatExport, Parallelism: 1, Progress: new(Progress),
+			ReportError: func(err error) { t.Error(err) }, ReportWarning: func(string) {},
 		}
 		if err := Import(t.Context(), cluster, []Source{newSource("export", line)}, options); err != nil {
 			t.Fatal(err)
