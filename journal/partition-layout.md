@@ -24,11 +24,4 @@ The move of `session`, and that of everything else, each kept the trace hashes o
 - A full disk has the fill 1, so status shows 100% instead of 126%.
 - A submitted read whose head is not in memory loads the page without a second barrier.
 
-## Before a node runs several shards
-
-- A write takes the budget's mutex twice. Its cost under contention is not measured.
-- The limits of one spill, one merge of tables and one warming step apply to each shard, and so does the detection of congestion.
-  The log has one pin limit, which each shard sets.
-- A flush requires the last publication that its own shard knows, and the controller's. It no longer includes those of other shards.
-- `NewShard` deletes the spilled tables that its replicas do not adopt, so each shard must get only its own.
-- `logstore.Store.AdmitEntries` counts one iteration of one event loop.
+[shards.md](shards.md) describes what several shards then changed.

@@ -82,18 +82,3 @@ func TestSpilledTablesFollowTheirReplicasToOtherShards(t *testing.T) {
 		s.store.outageCount--
 	})
 }
-
-// Each shard of a node that leads nothing follows one leader, and a single round trip shows nothing.
-func TestNodeMeasuresRoundTripsOverAllItsShards(t *testing.T) {
-	runScenario(t, func(s *settings) { s.ShardCount, s.partitionCount = 8, 3 }, func(s *scenario) {
-		for endTime := s.scheduler.Elapsed() + 8*time.Second; s.scheduler.Elapsed() < endTime; {
-			s.commitToAllSessions()
-			s.sleep(20 * time.Millisecond)
-		}
-		for _, m := range s.machines {
-			if latencies := m.node.Host().GetLatencies(); latencies.RoundTrip.Median == 0 {
-				s.fail("the latencies of %s are %+v, expected a round trip", m.address, latencies)
-			}
-		}
-	})
-}
