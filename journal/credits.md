@@ -42,8 +42,8 @@ announces itself, so the clients abandon their overdue attempts, and the next re
 | Option against that | Result |
 | --- | --- |
 | Announce a leadership 250 ms late | Half as many timeouts. Rejected. |
-| Ignore a backlog while the node's request rate has just risen by a quarter | 32 to 48 timeouts in 1 of 6 seeds. Rejected. |
-| Hold the penalty back for 600 ms, and discard it if the other nodes then report as much | None. Chosen. It delays the relief of a node with half of its CPU: the median of 20 seeds' worst p99 is 1.28 s instead of 1.0. |
+| Hold the penalty back for 600 ms, and discard it if the other nodes then report as much | None in 6 seeds, and it is part of the last two rows above. But it delays the relief of a node with half of its CPU, which failed commits in 3 of 16 seeds. Removed; `e7a5f814` has it. |
+| Ignore a backlog while the node's request rate has just risen by a quarter | 32 to 48 timeouts in 1 of 6 seeds, and no failed commit beside the slow node in 16. Chosen, because a commit that fails matters more than the kind of a refusal. |
 
 Limiting credit only from a queue of 1.5 s, whatever the timeout, brought back 1 to 6 timeouts in half of the seeds.
 

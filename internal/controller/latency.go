@@ -58,8 +58,7 @@ func (l *leader) updateSlowNodes(draft *clustermap.Draft, now time.Duration) {
 func (l *leader) measureLoads(draft *clustermap.Draft) []float64 {
 	_, partitions := draft.GetBalancerInput(l.observations)
 	for index, group := range draft.GetPartitions() {
-		report := l.observations.GetLeaderReport(group)
-		partitions[index].Weight = report.GetUsage().GetCommitsPerS() + report.GetReadsPerS()
+		partitions[index].Weight = l.observations.getRequestRate(group)
 	}
 	return balancer.GetLoads(len(draft.Nodes), partitions)
 }

@@ -35,8 +35,10 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 			CommitSeconds: report.GetProcess().GetMeanCommitSeconds(), HasWonElection: isWinner[id],
 		}
 	}
-	for _, partition := range partitions {
+	for index, group := range draft.GetPartitions() {
+		partition := partitions[index]
 		leader := &measurements[partition.Leader]
+		leader.RequestRate += l.observations.getRequestRate(group)
 		leader.LeaderCount++
 		if len(partition.Receivers) == 1 && measurements[partition.Receivers[0]].CommitSeconds > leader.CommitSeconds {
 			leader.WaitsForFollower = true

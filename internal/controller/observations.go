@@ -52,6 +52,12 @@ func (o *observations) GetLeaderReport(group *clustermap.Group) *controllerpb.Gr
 	return nil
 }
 
+// getRequestRate returns the requests per second in the last report of the leader of group, or 0.
+func (o *observations) getRequestRate(group *clustermap.Group) float64 {
+	report := o.GetLeaderReport(group)
+	return report.GetUsage().GetCommitsPerS() + report.GetReadsPerS()
+}
+
 // GetSmoothedRates assumes that the load was even over the hash space before the first sample. The noise of a
 // new controller leader's first samples therefore moves nothing.
 func (o *observations) GetSmoothedRates(group *clustermap.Group) (requestsPerSecond, bytesPerSecond float64) {
@@ -93,7 +99,7 @@ func (o *observations) smoothRates(clusterMap *clustermap.Map, elapsed time.Dura
 			rates = smoothedRates{depth: group.Depth}
 		}
 		if report.GetSampleSeconds() > 0 {
-			rates.requests = decay*rates.requests + (1-decay)*(report.Usage.GetCommitsPerS()+report.ReadsPerS)
+			rates.requests = decay*rates.requests + (1-decay)*o.getRequestRate(group)
 			rates.bytes = decay*rates.bytes + (1-decay)*report.Usage.GetWrittenBytesPerS()
 			rates.weight = decay*rates.weight + (1 - decay)
 		}

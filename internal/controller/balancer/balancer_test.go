@@ -253,13 +253,19 @@ func TestSettlingNodeReceivesOnlyToRelieveABacklog(t *testing.T) {
 	}
 }
 
-func TestBacklogThatAllNodesThenReportHasNoPenalty(t *testing.T) {
-	var cost nodeCost
-	cost.timeSinceElection = time.Hour
-	for _, medianSeconds := range []float64{0.01, 0.01, 0.4, 0.5} {
-		cost = cost.addMeasurement(Measurement{Utilization: 1, CommitSeconds: 0.5}, medianSeconds, 250*time.Millisecond)
-		if cost.penalty > 0 {
-			t.Fatalf("at a median of %v s, the penalty is %v; expected 0", medianSeconds, cost.penalty)
+func TestBacklogHasNoPenaltyJustAfterItsLoadHasJumped(t *testing.T) {
+	for requestRate, expected := range map[float64]bool{800: true, 1000: true, 2500: false} {
+		before := nodeCost{timeSinceElection: time.Hour, meanRequestRate: 1000}
+		measured := Measurement{Utilization: 1, CommitSeconds: 0.5, RequestRate: requestRate}
+		after := before.addMeasurement(measured, 0.01, 250*time.Millisecond)
+		if hasPenalty := after.penalty > 0; hasPenalty != expected {
+			t.Errorf("at %v/s, the penalty is %v; expected any: %v", requestRate, after.penalty, expected)
+		}
+		for range 8 {
+			after = after.addMeasurement(measured, 0.01, 250*time.Millisecond)
+		}
+		if after.penalty == 0 {
+			t.Errorf("at a load of %v, there is no penalty after 2 s", requestRate)
 		}
 	}
 }

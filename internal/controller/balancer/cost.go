@@ -19,8 +19,8 @@ const (
 	// settlingTime after a node has won an unplanned election, its backlog may still be that of the failover.
 	// That excuses no node that was already saturated. It is also the time in which a new leadership shows its effect.
 	settlingTime = 2500 * time.Millisecond
-	// In confirmationTime, every busy node reports again.
-	confirmationTime = 600 * time.Millisecond
+	// A load has jumped while it is jumpFactor times its mean of about jumpTime, in which all other nodes report.
+	jumpFactor, jumpTime = 1.25, time.Second
 	// A node is saturated from a penalty of saturatedPenalty, which can cost it a leadership, until it has none.
 	saturatedPenalty = 0.1
 )
@@ -30,6 +30,8 @@ type Measurement struct {
 	NodeID                           uint64
 	LeaderCount                      int
 	Load, Utilization, CommitSeconds float64
+	// RequestRate is that of the partitions that the node leads, per second.
+	RequestRate float64
 	// WaitsForFollower reports that the node's quorum needs a follower whose own commits take even longer.
 	WaitsForFollower bool
 	// HasWonElection reports a leadership that the node has just gained without a transfer.
@@ -54,9 +56,8 @@ type nodeCost struct {
 	isSaturated                          bool
 	leaderCount                          int
 	timeSinceElection, timeSinceTransfer time.Duration
-	// unconfirmedPenalty is not yet part of penalty.
-	unconfirmedPenalty, lastCommitSeconds float64
-	backlogDuration                       time.Duration
+	// meanRequestRate is an exponential moving average of Measurement.RequestRate.
+	meanRequestRate float64
 }
 
 func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, elapsed time.Duration) nodeCost {
@@ -72,40 +73,26 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 	if measured.WaitsForFollower {
 		measured.CommitSeconds = medianSeconds
 	}
+	// When the load of the whole cluster jumps, the first node to report would pass its partitions to others as busy.
+	hasLoadJumped := measured.RequestRate > jumpFactor*n.meanRequestRate
+	n.meanRequestRate += (measured.RequestRate - n.meanRequestRate) * min(1, elapsed.Seconds()/jumpTime.Seconds())
 	// A node whose network is saturated can stay below BusyUtilization.
 	isBusy := measured.Utilization > slowPressure
 	step := elapsed.Seconds() / adjustmentTime.Seconds()
 	n.hasBacklog = isBusy && measured.CommitSeconds > backlogFactor*medianSeconds
 	switch {
 	case n.hasBacklog:
-		if n.timeSinceElection >= settlingTime {
-			n.unconfirmedPenalty += step * math.Log2(measured.CommitSeconds/(backlogFactor*medianSeconds)) / 2
+		if n.timeSinceElection >= settlingTime && (n.isSaturated || !hasLoadJumped) {
+			n.penalty += step * math.Log2(measured.CommitSeconds/(backlogFactor*medianSeconds)) / 2
 		}
 	case measured.CommitSeconds <= medianSeconds && (measured.CommitSeconds > 0 || !isBusy):
 		n.penalty -= step
 	default:
 		n.penalty -= elapsed.Seconds() / forgettingTime.Seconds()
 	}
-	n.confirmPenalty(measured.CommitSeconds, elapsed)
 	n.penalty = min(max(n.penalty, 0), 1)
 	n.isSaturated = n.penalty > saturatedPenalty || n.isSaturated && n.penalty > 0
 	return n
-}
-
-// confirmPenalty discards the penalty for a new backlog that ends because the other nodes report as much. When the
-// load of the whole cluster jumps, the first node to report would otherwise pass its partitions to equally busy ones.
-func (n *nodeCost) confirmPenalty(commitSeconds float64, elapsed time.Duration) {
-	n.backlogDuration += elapsed
-	if !n.hasBacklog {
-		n.backlogDuration = 0
-		if commitSeconds >= n.lastCommitSeconds {
-			n.unconfirmedPenalty = 0
-		}
-	}
-	if !n.hasBacklog || n.isSaturated || n.backlogDuration > confirmationTime {
-		n.penalty, n.unconfirmedPenalty = n.penalty+n.unconfirmedPenalty, 0
-	}
-	n.lastCommitSeconds = commitSeconds
 }
 
 // UpdateNodes adds one measurement per node as a sample of length elapsed, and sets each node's Cost,
