@@ -104,7 +104,7 @@ func (d *dispatcher) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 				d.addSubscriptionLocked(call)
 			}
 			credits := call.attempt.credits
-			if credits == nil || d.options.IgnoresCredits {
+			if credits == nil {
 				d.handleResponseLocked(call, response)
 				continue
 			}

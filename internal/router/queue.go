@@ -157,7 +157,7 @@ func (d *dispatcher) sendLocked(q *queue) {
 		d.startAttemptLocked(call, s, now)
 		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
 		call.attempt.hasPredecessor = q.sendIndex > 0
-		if call.takesCredit() {
+		if call.takesCredit() && !d.options.IgnoresCredits {
 			call.attempt.credits = &target.credits
 			target.credits.writeCount++
 		}
