@@ -47,12 +47,20 @@ announces itself, so the clients abandon their overdue attempts, and the next re
 
 Limiting credit only from a queue of 1.5 s, whatever the timeout, brought back 1 to 6 timeouts in half of the seeds.
 
+Two nodes with half and none of their CPU (`TestKillBesideSaturatedNodeAtPeakLoadRecovers`) fail 1 to 80 of 71,000 calls in 1 to 3% of the seeds. Before, that was
+0.2%, but with a quarter less execution capacity in the simulation, and the two causes were not separated. Some of those calls wait in a window for one
+slow attempt, so a client without a waiting request is now always granted credit. The others move between leaders three or four times, each time to the end of a
+queue, so a saturated node now receives nothing for 2.5 s after it was relieved. One of 40 seeds failed with both changes.
+
 ## A node that cannot answer
 
 With a twentieth of the time on two cores, a node read nothing for a second. Its clients had no window yet, replaced their connections and sent everything again:
 40,000 to 52,000 of 200,000 commits timed out, all in the first 4 s. An initial window would delay every first burst, and not protect a client whose window has grown.
 So 100 ms of silence bound the window too. Then 78, 110, 201 and 1,030 timed out, on a machine with a load average of 40. Such a window refuses no call,
 because a stall of 1.5 s would otherwise fail calls that can still succeed.
+
+That rule at first also applied to the routers of nodes, whose windows no response enlarges. Gateways stayed at 4 writes in flight, and we took the
+result for their capacity. Without it they pass the simulation's test at four times the capacity.
 
 ## Real processes
 
@@ -66,6 +74,8 @@ Three nodes of one core on an idle machine with 32 cores, loopback and tmpfs. `f
 | New; 0.4.0 | The same | 20,200 | 4,911 |
 | 0.4.0; 0.4.0 | The same | 11,100, and none from the sixth second | 1,003,372 |
 | New; new, with 10 batching clients | 300,000 for 10 s | 79,300 | 0 |
+
+The pauses of connections gain nothing with credits. They stay for callers without credits, for which we did not measure their removal.
 
 Another client's p99 was 1,270, 254, 16 and 2 ms in the seconds after the overload. During it, that client offered 500/s where each of the
 others got 38/s, so its calls waited for up to half of their 30 s, and 987 were refused. The release delayed them by 12 s too.

@@ -1,5 +1,7 @@
 # One fair queue per token
 
+The SDKs have since got [credits](credits.md), which this text had rejected.
+
 ## Problem
 
 The adaptive concurrency limit of [overload.md](overload.md) refused requests that would have been served in time, and its

@@ -1,5 +1,5 @@
 """300 clients offer 20,000 commits/s to three nodes that run for a twentieth of the time, as under a small CPU quota.
-Commits time out with an unknown outcome instead of being refused. --control offers 200 commits/s from 3 clients."""
+Some commits time out with an unknown outcome, and are not refused. --control offers 200 commits/s from 3 clients."""
 
 import json
 import signal
