@@ -19,6 +19,13 @@ func checkBatchDecoding(t rapid.TB, data []byte) {
 	}
 	var expected pb.RequestBatch
 	isValid := expected.UnmarshalVT(data) == nil
+	for field := range iterateFields(data) {
+		// The generated decoder reads an unterminated varint beyond the end of its packed field, which is invalid.
+		isPacked := field.number == batchCanceledIDsField && field.wireType == protowire.BytesType
+		if isPacked && len(field.value) > 0 && field.value[len(field.value)-1] >= 0x80 {
+			isValid, expected.Requests = false, nil
+		}
+	}
 	if isValid && count != len(expected.Requests) {
 		t.Fatalf("got %d requests, expected %v", count, &expected)
 	}
