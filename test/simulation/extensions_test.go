@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // longTTL is in milliseconds, and ends after every scenario.
@@ -24,14 +25,18 @@ func (s *scenario) newAcquisition(sessionIndex int) writeRequest {
 	return request
 }
 
-// requireStoredExtensions appends first, so the result also shows which extensions the leader has found.
-func (s *scenario) requireStoredExtensions(sessionIndex int, ttl uint64, hasWriter bool) {
+// readStoredExtensions appends first, so the result also shows which extensions the leader has found.
+func (s *scenario) readStoredExtensions(sessionIndex int) format.Extensions {
 	id := s.sessions[sessionIndex].id
 	s.requireWrite(s.newAppend(id))
 	s.requireFlush()
 	heads, err := bucket.ReadHeads(context.Background(), s.main, s.store.content, keyspace.AllHashes, []string{id})
 	s.requireSuccess(err)
-	actual := heads[id].Extensions.Decode()
+	return heads[id].Extensions
+}
+
+func (s *scenario) requireStoredExtensions(sessionIndex int, ttl uint64, hasWriter bool) {
+	id, actual := s.sessions[sessionIndex].id, s.readStoredExtensions(sessionIndex).Decode()
 	if actual.TTLMilliseconds != ttl || (actual.WriterEpoch != 0) != hasWriter {
 		s.fail("session %q has the extensions %+v, expected the TTL %d and hasWriter %t", id, actual, ttl, hasWriter)
 	}
@@ -98,7 +103,9 @@ func TestExtensionsRequireAFinalizedCluster(t *testing.T) {
 			_, err := s.writeSession(request, workloadAttemptLimit)
 			s.requireErrorText(err, "run qcommit upgrade finalize")
 		}
-		s.requireStoredExtensions(0, 0, false)
+		if actual := s.readStoredExtensions(0); actual != "" {
+			s.fail("the extensions are %q before the finalization, expected none", actual)
+		}
 		s.waitUntil("the finalization", func() error { return s.finalizeUpgrade(s.a) })
 		_, err := s.writeSession(s.newTTLAppend(0, longTTL), workloadAttemptLimit)
 		s.requireSuccess(err)

@@ -20,6 +20,8 @@ const (
 	fleetClientCount  = 1000 / fleetScale
 	fleetSessionCount = 2000
 	fleetTimeout      = 2 * time.Second
+	// Admission charges a real commit of 800 bytes a third more than a simulated one, which is almost empty.
+	fleetCapacityDivisor = fleetScale * 4 / 3
 )
 
 // fleet is open-loop load from many routers, whose packets and requests cost the nodes CPU time. Their callers do not

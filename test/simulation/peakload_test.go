@@ -103,7 +103,7 @@ func runRoutedAtPeakLoad(
 	_, err := runScript(*firstSeed, getLogOutput(), func(sim *simulatedCluster) {
 		sim.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
 		sim.settings.SegmentSize, sim.settings.DiskCacheSize = 1<<20, 16<<20
-		sim.settings.capacityDivisor, sim.settings.clientRouting = fleetScale, mode
+		sim.settings.capacityDivisor, sim.settings.clientRouting = fleetCapacityDivisor, mode
 		sim.network.latency, sim.store.latency = 500*time.Microsecond, 30*time.Millisecond
 		sim.startCluster()
 		for _, m := range sim.machines {

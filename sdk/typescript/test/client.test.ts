@@ -20,7 +20,8 @@ test("commits, reads, flushes and deletes a session", async () => {
     Buffer.of(0, 255),
   ]);
   await client.flush("basic/ü 😀");
-  expect(await client.stat("basic/ü 😀")).toMatchObject({ version, ...indexes, updateTime: commitTime, flushed: true });
+  const expectedStat = { version, ...indexes, updateTime: commitTime, flushed: true, sizeBytes: 7 };
+  expect(await client.stat("basic/ü 😀")).toEqual(expectedStat);
   expect(await client.delete("basic/ü 😀")).toBe(true);
   expect(await client.delete("basic/ü 😀")).toBe(false);
   await expect(client.stat("basic/ü 😀")).rejects.toBeInstanceOf(qcommit.NotFoundError);

@@ -91,9 +91,10 @@ async function recordConversation(seed: number, openSession: SessionFactory): Pr
       outputGuardrails: random.drawInteger(4) === 0 ? [guardrail] : [],
       toolUseBehavior: random.drawInteger(5) === 0 ? "stop_on_first_tool" : "run_llm_again",
     });
-    const runAgent = async (input: string | RunState<unknown, typeof agent>, pausedContext?: RunContext) => {
+    let session = await openSession(sessionRandom);
+    const runAgent = async (input: string | RunState<unknown, typeof agent>) => {
       controller = new AbortController();
-      const options = { session: await openSession(sessionRandom, pausedContext), signal: controller.signal };
+      const options = { session, signal: controller.signal };
       try {
         if (random.drawInteger(2) === 0) return await runner.run(agent, input, options);
         const result = await runner.run(agent, input, { ...options, stream: true });
@@ -107,6 +108,7 @@ async function recordConversation(seed: number, openSession: SessionFactory): Pr
       }
     };
     let result = await runAgent(`question ${turnIndex}`);
+    let hasRejection = false;
     // Some approvals are never decided.
     while (result?.interruptions.length && random.drawInteger(8) > 0) {
       const mode = random.drawElement(["live", "merge", "replace"]);
@@ -119,9 +121,13 @@ async function recordConversation(seed: number, openSession: SessionFactory): Pr
             );
       if (!state) break;
       for (const call of state.getInterruptions().slice(0, 1 + random.drawInteger(2))) {
-        state[random.drawElement(["approve", "reject"])](call);
+        const decision = random.drawElement(["approve", "reject"]);
+        hasRejection ||= decision === "reject";
+        state[decision](call);
       }
-      result = await runAgent(state, result.runContext);
+      // A live state with only approvals needs no resume token if it keeps its session object.
+      if (mode !== "live" || hasRejection) session = await openSession(sessionRandom, result.runContext);
+      result = await runAgent(state);
     }
     const method = random.drawElement(["popItem", "clearSession", "getItems", "getItems", "getItems"]);
     events.push(await (await openSession(sessionRandom))[method]());
