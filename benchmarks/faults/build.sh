@@ -26,6 +26,13 @@ if [[ ! -d cmd/internal/cli ]]; then
   printf '%s\n' 'package main' 'import "github.com/qcommit/qcommit/cmd/internal/cli"' \
     'var printReport = cli.PrintReport' >cmd/qcommit/print_report.go
 fi
+# An SDK without writers cannot run the stream workloads.
+if ! grep -rq AcquireWriter client; then
+  printf '%s\n' 'package bench' 'import ("context"; "errors")' \
+    'func (sdkService) OpenTurn(context.Context, int, string, func(uint64, error)) (TurnWriter, error) {' \
+    'return nil, errors.New("the SDK of the measured source tree has no writers") }' \
+    >internal/devtools/bench/stream_writer.go
+fi
 generator_files=(internal/devtools/{bench,devcluster}/*.go cmd/qcommit/bench*.go)
 if [[ ! -d internal/api/grpcwire ]]; then
   sed -i 's/grpcwire/grpcdial/' "${generator_files[@]}"
