@@ -260,7 +260,7 @@ func TestBurstAtPeakLoadFailsNoCommit(t *testing.T) {
 	}, requireNoFailure)
 }
 
-// The cluster completes about 2.6 times fleetRate, and 1.8 times through gateways.
+// The cluster completes about 2.6 times fleetRate, also through gateways.
 func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) { checkOverload(t, routing.ModeDirect, 3, 1) }
 
 func TestFourTimesCapacityAtPeakLoadKeepsGoodput(t *testing.T) {
@@ -268,7 +268,7 @@ func TestFourTimesCapacityAtPeakLoadKeepsGoodput(t *testing.T) {
 }
 
 func TestOverloadThroughGatewaysAtPeakLoadKeepsGoodput(t *testing.T) {
-	checkOverload(t, routing.ModeGateway, 4, 0.9*1.8)
+	checkOverload(t, routing.ModeGateway, 10.4, 0.9*2.6)
 }
 
 // checkOverload offers offeredFactor times fleetRate. After the first second, goodputFactor times must succeed.
