@@ -43,7 +43,7 @@ announces itself, so the clients abandon their overdue attempts, and the next re
 | --- | --- |
 | Announce a leadership 250 ms late | Half as many timeouts. Rejected. |
 | Hold the penalty back for 600 ms, and discard it if the other nodes then report as much | None in 6 seeds, and it is part of the last two rows above. But it delays the relief of a node with half of its CPU, which failed commits in 3 of 16 seeds. Removed; `e7a5f814` has it. |
-| Ignore a backlog while the node's request rate has just risen by a quarter | 32 to 48 timeouts in 1 of 6 seeds, and no failed commit beside the slow node in 16. Chosen, because a commit that fails matters more than the kind of a refusal. |
+| Ignore a backlog while the node's request rate has just risen by a quarter | Against the mean of 1 s: 12 to 48 timeouts in 2 of 7 runs, and no failed commit beside the slow node in 16 seeds. Against that of 2.5 s, which was chosen: no timeout in 9 seeds, and one failed commit in 13. |
 
 Limiting credit only from a queue of 1.5 s, whatever the timeout, brought back 1 to 6 timeouts in half of the seeds.
 
@@ -56,7 +56,7 @@ queue, so a saturated node now receives nothing for 2.5 s after it was relieved.
 
 With a twentieth of the time on two cores, a node read nothing for a second. Its clients had no window yet, replaced their connections and sent everything again:
 40,000 to 52,000 of 200,000 commits timed out, all in the first 4 s. An initial window would delay every first burst, and not protect a client whose window has grown.
-So 100 ms of silence bound the window too. Then 78, 110, 201 and 1,030 timed out, on a machine with a load average of 40. Such a window refuses no call,
+So 100 ms of silence bound the window too. Then 78, 110, 201 and 1,030 timed out, on a machine with a load average of 40, and 18 with the later changes. Such a window refuses no call,
 because a stall of 1.5 s would otherwise fail calls that can still succeed.
 
 That rule at first also applied to the routers of nodes, whose windows no response enlarges. Gateways stayed at 4 writes in flight, and we took the

@@ -261,11 +261,11 @@ func TestBacklogHasNoPenaltyJustAfterItsLoadHasJumped(t *testing.T) {
 		if hasPenalty := after.penalty > 0; hasPenalty != expected {
 			t.Errorf("at %v/s, the penalty is %v; expected any: %v", requestRate, after.penalty, expected)
 		}
-		for range 8 {
+		for range 16 {
 			after = after.addMeasurement(measured, 0.01, 250*time.Millisecond)
 		}
 		if after.penalty == 0 {
-			t.Errorf("at a load of %v, there is no penalty after 2 s", requestRate)
+			t.Errorf("at a load of %v, there is no penalty after 4 s", requestRate)
 		}
 	}
 }

@@ -19,8 +19,8 @@ const (
 	// settlingTime after a node has won an unplanned election, its backlog may still be that of the failover.
 	// That excuses no node that was already saturated. It is also the time in which a new leadership shows its effect.
 	settlingTime = 2500 * time.Millisecond
-	// A load has jumped while it is jumpFactor times its mean of about jumpTime, in which all other nodes report.
-	jumpFactor, jumpTime = 1.25, time.Second
+	// A load has jumped while it is jumpFactor times its mean of about jumpTime, in which the queues of all nodes fill.
+	jumpFactor, jumpTime = 1.25, settlingTime
 	// A node is saturated from a penalty of saturatedPenalty, which can cost it a leadership, until it has none.
 	saturatedPenalty = 0.1
 )
