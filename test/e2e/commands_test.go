@@ -60,8 +60,8 @@ func TestDevResumesAndBenchVerifies(t *testing.T) {
 	directory := t.TempDir()
 	runBench := func(description devcluster.Description, workload string) {
 		rateFlag := "--rate=300"
-		if workload == "upload" {
-			rateFlag = "--rate=2" // Each commit has 16 MiB.
+		if workload == "upload" || workload == "read-storm" {
+			rateFlag = "--rate=2" // Each commit has 16 MiB, or comes with 1,500 reads.
 		}
 		var report bench.Report
 		runJSONCommand(t, &report, "bench", "--endpoints", description.Nodes[len(description.Nodes)-1].GRPCAddress,
