@@ -19,3 +19,7 @@ func GetExecutionCost(size int) int {
 	}
 	return requestCost + size
 }
+
+// GetSequencedCost is GetExecutionCost for a commit with a sequence. A small one needs no deduplication record, and its
+// writer sends many per packet, so it is about a quarter of the work. See journal/subscriptions.md.
+func GetSequencedCost(size int) int { return min(max(requestCost/4, 4*size), GetExecutionCost(size)) }

@@ -59,6 +59,9 @@ func (r *request) admit(run *requestRun, content requestContent) {
 	}
 	key := admission.Key{Token: r.token.Name, Group: getPartitionGroup(c.routes, r.sessionID), Client: c.queueClient}
 	queued := admission.Request{Key: key, Cost: admission.GetExecutionCost(r.size), Size: capacity.WaitingRequestSize}
+	if commit, _ := content.operation.(*pb.CommitRequest); commit.GetSequence() != 0 {
+		queued.Cost = admission.GetSequencedCost(r.size)
+	}
 	if !hasWaitingRequests {
 		c.lastWaitTime.Store(0)
 		r.execution, _ = execution.TryAcquire(key, queued.Cost)

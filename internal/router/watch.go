@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
@@ -11,6 +12,9 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
+
+// prefixCredit bounds the queue of a prefix watch. Dropping that instead would make the nodes repeat their scans.
+const prefixCredit = 4 << 20
 
 // ReadFunction executes a read, which may have push_credit, and returns a page with messages.
 type ReadFunction func(context.Context, *pb.ReadRequest) (*pb.ReadResponse, *Subscription, error)
@@ -132,8 +136,8 @@ func (r *Router) WatchPrefix(
 	hasPush, cursor := r.dispatcher.runtime.NewSignal(), request.Cursor
 	for {
 		response, subscription, err := r.Subscribe(ctx, &pb.WatchPrefixRequest{
-			Prefix: request.Prefix, Cursor: cursor, SkipExisting: request.SkipExisting, PushCredit: PushCredit,
-		}, QueueOptions{Size: 4 * watchQueueSize})
+			Prefix: request.Prefix, Cursor: cursor, SkipExisting: request.SkipExisting, PushCredit: prefixCredit,
+		}, QueueOptions{Size: math.MaxInt})
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ type LostRange struct{ Hashes keyspace.Range }
 // DescribeChange returns what a prefix watch reports of a session with head.
 func DescribeChange(sessionID string, head format.Head, historyVersion uint64) *pb.SessionChange {
 	change := &pb.SessionChange{
-		SessionId: sessionID, Version: head.Version, UpdateTime: head.UpdateTime, Deleted: head.IsDeleted,
+		SessionId: sessionID, Version: head.Version, UpdateTime: head.GetCommitTime(), Deleted: head.IsDeleted,
 	}
 	if !head.IsDeleted {
 		change.FirstIndex, change.NextIndex = head.FirstIndex, head.NextIndex
