@@ -62,6 +62,45 @@ The runs already record after which version their tombstones are complete, for t
 Each seal therefore advances the subscribed positions.
 
 A tester found that each slow watcher held 10 MiB of responses that no pool counted: 100 of them took 1 GiB. A range now has 2 KiB for a response and for pushes, and takes more from a pool only while it needs it. The same 100 hold 78 MiB.
+The Go SDK also dropped the queue of a slow prefix watch, as it does for a session. A catch-up of 200,000 sessions then took 40 to 85 s of the nodes' CPU in repeated scans. With a credit of 4 MiB it takes 4.6 s.
+
+## Event streams
+
+An event stream subscribes through the node's own router, also on the leader. One connection then carries the pushes of all streams, and failover needs no second implementation.
+
+Each stream's goroutine first wrote its own events: 12.5 us in the kernel and about 8 us outside it. Half as many workers as cores now write them without blocking, below TLS, and hand a stream back for whatever can block.
+That bounds the runnable goroutines that a commit waits behind. It saved no CPU: 90 us per delta before and 93 to 95 after, where more rounds took what the writes had freed.
+An idle stream still takes 37 KB, nearly all in package `http`. Hijacking the connection would save an estimated 60%, and is not built.
+
+## Measurements
+
+3 nodes of 4 cores and 8 load processes on 18 cores of a 32-core AMD EPYC VM, on loopback. The nodes share one virtual disk, with syncs of 0.5 to 0.8 ms. Each row is one run of 15 s, so none is a headline figure.
+The generator's send delay had a p99 above 1 ms in all rows but the first, so the latencies are upper bounds. Latencies are p50 / p99 in ms. No run had an error or a violation.
+
+| Workload | Deltas/s | Commit | Delivery | CPU per delta, us | Steal, cores |
+| --- | --: | --- | --- | --: | --: |
+| `streams`, with a kill | 100,000 | 3.3 / 8.2 | 3.3 / 8.3 | | Not recorded |
+| `streams` on tmpfs | 200,000 | 3.4 / 9.0 | 3.4 / 9.5 | 43 | 0.3 |
+| `streams` | 200,000 | 6.3 / 14.5 | 6.3 / 15.0 | 39 | 1.4 |
+| `streams` | 300,000 | 6.0 / 16.5 | 6.1 / 17.0 | 28 | 0 |
+| `streams`, with 3,000 requests of a token in flight | 400,000 | 279 / 635 | 279 / 635 | 35 per commit | 6.8 |
+| The same with 12,000, and paced sends | 400,000 | 10.3 / 33 | 10.6 / 33 | 21 | 0 |
+| `streams-browsers` | 100,000 | 4.1 / 17.5 | 5.3 / 25 | 93 | 0 |
+| `streams-fan-out` | 100,000 | 2.9 / 12.2 | 2.8 / 12.7, and 9.7 / 23 to the large sessions | 71 | 0.1 |
+
+- A delivery takes about 0.1 ms longer than its acknowledgment. What remains is the latency of the commit.
+- The longest delivery after a kill took 416 ms in one run and 84 in another. The longest commit took 393 and 79.
+- A prefix watcher beside 200,000 deltas/s had a change 6.5 ms after the commit's start, and 13 ms at p99.
+- 500,000 idle watchers per node took 352 bytes each. One Go client with 70,000 watches commits normally, but with a p99 of 260 ms during the 3 s in which it starts them all.
+
+The roofline is the kernel. With 150 clients, a delta costs up to one read and three writes of 2 to 7 us each until rounds share packets, and about 14 us outside the kernel, of which no function has more than a tenth.
+At 400,000/s that is 9 of 12 cores, and a flush or a collection then queues commits. An event needs a write of its own, so 100,000 deltas/s to browsers take 2.5 cores in the kernel alone.
+
+| Change | Gain by itself |
+| --- | --- |
+| Delay the next pass until the sends have used at most a third or a sixth of a node's cores | None. At 300,000/s the system calls per delta fell from 1.44 to 1.36 and 1.10, the CPU from 28 us to 27, and p99 rose from 16.5 to 17.5 and 20. Not kept. |
+| Two shards per node | None at 400,000/s: 25 us instead of 21 to 22, and a p99 of 36 |
+| Four times the requests in flight | At 400,000/s and 4 to 5 cores of steal, p50 fell from 225 to 32. Kept only for small commits with a sequence, whose work is about a quarter of a typical request's. |
 
 ## Checks
 
