@@ -65,7 +65,7 @@ func TestDevResumesAndBenchVerifies(t *testing.T) {
 		}
 		var report bench.Report
 		runJSONCommand(t, &report, "bench", "--endpoints", description.Nodes[len(description.Nodes)-1].GRPCAddress,
-			"--store", description.Store.URL,
+			"--store", description.Store.URL, "--http-urls", "http://"+description.Nodes[0].HTTPAddress,
 			"--workload", workload, rateFlag, "--sessions=500", "--warmup=0s", "--duration=2s")
 		if report.ErrorCount != 0 || report.CommitsPerSecond == 0 || len(report.Seconds) != 2 ||
 			report.ExportVerification.MessageCount == 0 {

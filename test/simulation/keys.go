@@ -53,9 +53,17 @@ func (sim *simulatedCluster) generateKey(plaintext []byte, offset int64) (key fo
 	ciphertext := make([]byte, len(plaintext))
 	key.ApplyKeyStream(ciphertext, plaintext, offset)
 	var markers []encryptedMarker
-	for value := range findMarkers(appendFrameContents(plaintext)) {
-		start, end := treetest.LocateBytes(plaintext, appendMarker(nil, value))
-		markers = append(markers, encryptedMarker{value, ciphertext[start:end]})
+	remainderStart := 0
+	for value := range findMarkers(plaintext) {
+		pattern := appendMarker(nil, value)
+		remainderStart += bytes.Index(plaintext[remainderStart:], pattern) + len(pattern)
+		markers = append(markers, encryptedMarker{value, ciphertext[remainderStart-len(pattern) : remainderStart]})
+	}
+	for start, content := range treetest.FindFrames(plaintext) {
+		frameStart := ciphertext[start:min(start+treetest.FrameStartSize, len(ciphertext))]
+		for value := range findMarkers(content) {
+			markers = append(markers, encryptedMarker{value, frameStart})
+		}
 	}
 	sim.segments[key] = markers
 	sim.countEvent("encrypted segment")

@@ -17,6 +17,9 @@ var (
 	})
 )
 
+// FrameStartSize is the number of bytes that stand for a frame in a search for its ciphertext.
+const FrameStartSize = 16
+
 // FindFrames yields the offset and the content of each Zstandard frame in data. A search for the bytes of a message
 // needs it, because a packed extent compresses them.
 func FindFrames(data []byte) iter.Seq2[int, []byte] {
@@ -39,13 +42,12 @@ func FindFrames(data []byte) iter.Seq2[int, []byte] {
 // LocateBytes returns the range of data that holds pattern, or that starts the frame with pattern. It returns an
 // empty range if there is neither.
 func LocateBytes(data, pattern []byte) (start, end int) {
-	const frameStartSize = 16
 	if start = bytes.Index(data, pattern); start >= 0 {
 		return start, start + len(pattern)
 	}
 	for offset, content := range FindFrames(data) {
 		if bytes.Contains(content, pattern) {
-			return offset, min(offset+frameStartSize, len(data))
+			return offset, min(offset+FrameStartSize, len(data))
 		}
 	}
 	return 0, 0
