@@ -266,16 +266,18 @@ class SessionChange(_message.Message):
     def __init__(self, session_id: _Optional[str] = ..., version: _Optional[int] = ..., update_time: _Optional[int] = ..., deleted: _Optional[bool] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., rewrite_version: _Optional[int] = ..., closed: _Optional[bool] = ...) -> None: ...
 
 class ListChangesRequest(_message.Message):
-    __slots__ = ("prefix", "position", "skip_existing", "push_credit")
+    __slots__ = ("prefix", "position", "skip_existing", "push_credit", "size_limit")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     SKIP_EXISTING_FIELD_NUMBER: _ClassVar[int]
     PUSH_CREDIT_FIELD_NUMBER: _ClassVar[int]
+    SIZE_LIMIT_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     position: ChangePosition
     skip_existing: bool
     push_credit: int
-    def __init__(self, prefix: _Optional[str] = ..., position: _Optional[_Union[ChangePosition, _Mapping]] = ..., skip_existing: _Optional[bool] = ..., push_credit: _Optional[int] = ...) -> None: ...
+    size_limit: int
+    def __init__(self, prefix: _Optional[str] = ..., position: _Optional[_Union[ChangePosition, _Mapping]] = ..., skip_existing: _Optional[bool] = ..., push_credit: _Optional[int] = ..., size_limit: _Optional[int] = ...) -> None: ...
 
 class ChangePosition(_message.Message):
     __slots__ = ("first_hash", "last_hash", "next_version", "next_delete_version")

@@ -79,8 +79,13 @@ export interface CommitRequest {
   ttlMs?:
     | bigint
     | undefined;
-  /** Unless 0, the time that is reported as this commit's, for a commit that is copied from elsewhere. */
+  /** Unless 0, the time that is reported for this commit, which is copied from elsewhere. A future one is ignored. */
   originalTime: bigint;
+  /**
+   * Unless empty, the commit fails with VERSION_CONFLICT unless the session's last commit has this commit_id and is
+   * not flushed yet. It lets conditional commits be pipelined, before their versions are known.
+   */
+  expectedCommitId: string;
 }
 
 export interface CommitResponse {
@@ -247,12 +252,45 @@ export interface SessionChange {
   closed: boolean;
 }
 
+/** ListChangesRequest is how a node serves a prefix watch. It asks the partition of position.first_hash. */
+export interface ListChangesRequest {
+  prefix: string;
+  position:
+    | ChangePosition
+    | undefined;
+  /** These are as in WatchPrefixRequest. */
+  skipExisting: boolean;
+  pushCredit: number;
+  /** The response ends with the change that reaches this size, at most 4 MiB. Each counts as its ID plus 192 bytes. */
+  sizeLimit: number;
+}
+
+/** ChangePosition says which changes of the sessions in first_hash to last_hash, inclusive, are still to be reported. */
+export interface ChangePosition {
+  firstHash: bigint;
+  lastHash: bigint;
+  /** The existing sessions with at least this version. */
+  nextVersion: bigint;
+  /** The deletes with at least this version, which is not below next_version. 0 starts a watch. */
+  nextDeleteVersion: bigint;
+}
+
+export interface ListChangesResponse {
+  /** Sorted by version. */
+  changes: SessionChange[];
+  /** The position after changes. Its range ends with the partition at the latest. A push has only next_version. */
+  position: ChangePosition | undefined;
+  hasMore: boolean;
+  deletesMissing: boolean;
+}
+
 /** Push continues the responses to the requests with ids. It has the field of their operation. */
 export interface Push {
   ids: bigint[];
   /** It has no payloads. */
   read: ReadResponse | undefined;
   watchPrefix: WatchPrefixResponse | undefined;
+  listChanges: ListChangesResponse | undefined;
 }
 
 export interface StatRequest {
@@ -385,6 +423,7 @@ export interface Request {
     | undefined;
   /** Any node executes this operation, whichever partitions it leads. */
   watchPrefix: WatchPrefixRequest | undefined;
+  listChanges: ListChangesRequest | undefined;
 }
 
 /**
@@ -438,6 +477,7 @@ export interface Response {
     | undefined;
   /** Pushes with this id follow, until it appears in ended_ids or the client cancels it. */
   isSubscribed: boolean;
+  listChanges: ListChangesResponse | undefined;
 }
 
 export interface ResponseBatch {
@@ -540,6 +580,7 @@ function createBaseCommitRequest(): CommitRequest {
     close: false,
     ttlMs: undefined,
     originalTime: 0n,
+    expectedCommitId: "",
   };
 }
 
@@ -607,6 +648,9 @@ export const CommitRequest: MessageFns<CommitRequest> = {
         throw new globalThis.Error("value provided for field message.originalTime of type int64 too large");
       }
       writer.uint32(112).int64(message.originalTime);
+    }
+    if (message.expectedCommitId !== "") {
+      writer.uint32(122).string(message.expectedCommitId);
     }
     return writer;
   },
@@ -734,6 +778,14 @@ export const CommitRequest: MessageFns<CommitRequest> = {
             }
 
             message.originalTime = reader.int64() as bigint;
+            continue;
+          }
+          case 15: {
+            if (tag !== 122) {
+              break;
+            }
+
+            message.expectedCommitId = reader.string();
             continue;
           }
         }
@@ -2019,8 +2071,268 @@ export const SessionChange: MessageFns<SessionChange> = {
   },
 };
 
+function createBaseListChangesRequest(): ListChangesRequest {
+  return { prefix: "", position: undefined, skipExisting: false, pushCredit: 0, sizeLimit: 0 };
+}
+
+export const ListChangesRequest: MessageFns<ListChangesRequest> = {
+  encode(message: ListChangesRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.prefix !== "") {
+      writer.uint32(10).string(message.prefix);
+    }
+    if (message.position !== undefined) {
+      ChangePosition.encode(message.position, writer.uint32(18).fork()).join();
+    }
+    if (message.skipExisting !== false) {
+      writer.uint32(24).bool(message.skipExisting);
+    }
+    if (message.pushCredit !== 0) {
+      writer.uint32(32).uint32(message.pushCredit);
+    }
+    if (message.sizeLimit !== 0) {
+      writer.uint32(40).uint32(message.sizeLimit);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ListChangesRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseListChangesRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.prefix = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.position = ChangePosition.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.skipExisting = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.pushCredit = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.sizeLimit = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseChangePosition(): ChangePosition {
+  return { firstHash: 0n, lastHash: 0n, nextVersion: 0n, nextDeleteVersion: 0n };
+}
+
+export const ChangePosition: MessageFns<ChangePosition> = {
+  encode(message: ChangePosition, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.firstHash !== 0n) {
+      if (BigInt.asUintN(64, message.firstHash) !== message.firstHash) {
+        throw new globalThis.Error("value provided for field message.firstHash of type fixed64 too large");
+      }
+      writer.uint32(9).fixed64(message.firstHash);
+    }
+    if (message.lastHash !== 0n) {
+      if (BigInt.asUintN(64, message.lastHash) !== message.lastHash) {
+        throw new globalThis.Error("value provided for field message.lastHash of type fixed64 too large");
+      }
+      writer.uint32(17).fixed64(message.lastHash);
+    }
+    if (message.nextVersion !== 0n) {
+      if (BigInt.asUintN(64, message.nextVersion) !== message.nextVersion) {
+        throw new globalThis.Error("value provided for field message.nextVersion of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.nextVersion);
+    }
+    if (message.nextDeleteVersion !== 0n) {
+      if (BigInt.asUintN(64, message.nextDeleteVersion) !== message.nextDeleteVersion) {
+        throw new globalThis.Error("value provided for field message.nextDeleteVersion of type uint64 too large");
+      }
+      writer.uint32(32).uint64(message.nextDeleteVersion);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ChangePosition {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseChangePosition();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 9) {
+              break;
+            }
+
+            message.firstHash = reader.fixed64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 17) {
+              break;
+            }
+
+            message.lastHash = reader.fixed64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.nextVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.nextDeleteVersion = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseListChangesResponse(): ListChangesResponse {
+  return { changes: [], position: undefined, hasMore: false, deletesMissing: false };
+}
+
+export const ListChangesResponse: MessageFns<ListChangesResponse> = {
+  encode(message: ListChangesResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.changes) {
+      SessionChange.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.position !== undefined) {
+      ChangePosition.encode(message.position, writer.uint32(18).fork()).join();
+    }
+    if (message.hasMore !== false) {
+      writer.uint32(24).bool(message.hasMore);
+    }
+    if (message.deletesMissing !== false) {
+      writer.uint32(32).bool(message.deletesMissing);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ListChangesResponse {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseListChangesResponse();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.changes.push(SessionChange.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.position = ChangePosition.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.hasMore = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.deletesMissing = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
 function createBasePush(): Push {
-  return { ids: [], read: undefined, watchPrefix: undefined };
+  return { ids: [], read: undefined, watchPrefix: undefined, listChanges: undefined };
 }
 
 export const Push: MessageFns<Push> = {
@@ -2040,6 +2352,9 @@ export const Push: MessageFns<Push> = {
     }
     if (message.watchPrefix !== undefined) {
       WatchPrefixResponse.encode(message.watchPrefix, writer.uint32(26).fork()).join();
+    }
+    if (message.listChanges !== undefined) {
+      ListChangesResponse.encode(message.listChanges, writer.uint32(34).fork()).join();
     }
     return writer;
   },
@@ -2089,6 +2404,14 @@ export const Push: MessageFns<Push> = {
             }
 
             message.watchPrefix = WatchPrefixResponse.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.listChanges = ListChangesResponse.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -2973,6 +3296,7 @@ function createBaseRequest(): Request {
     commitV3: undefined,
     deleteV2: undefined,
     watchPrefix: undefined,
+    listChanges: undefined,
   };
 }
 
@@ -3034,6 +3358,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.watchPrefix !== undefined) {
       WatchPrefixRequest.encode(message.watchPrefix, writer.uint32(162).fork()).join();
+    }
+    if (message.listChanges !== undefined) {
+      ListChangesRequest.encode(message.listChanges, writer.uint32(170).fork()).join();
     }
     return writer;
   },
@@ -3193,6 +3520,14 @@ export const Request: MessageFns<Request> = {
             }
 
             message.watchPrefix = WatchPrefixRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 21: {
+            if (tag !== 170) {
+              break;
+            }
+
+            message.listChanges = ListChangesRequest.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -3370,6 +3705,7 @@ function createBaseResponse(): Response {
     withholdsCredit: false,
     watchPrefix: undefined,
     isSubscribed: false,
+    listChanges: undefined,
   };
 }
 
@@ -3413,6 +3749,9 @@ export const Response: MessageFns<Response> = {
     }
     if (message.isSubscribed !== false) {
       writer.uint32(104).bool(message.isSubscribed);
+    }
+    if (message.listChanges !== undefined) {
+      ListChangesResponse.encode(message.listChanges, writer.uint32(114).fork()).join();
     }
     return writer;
   },
@@ -3524,6 +3863,14 @@ export const Response: MessageFns<Response> = {
             }
 
             message.isSubscribed = reader.bool();
+            continue;
+          }
+          case 14: {
+            if (tag !== 114) {
+              break;
+            }
+
+            message.listChanges = ListChangesResponse.decode(reader, reader.uint32());
             continue;
           }
         }
