@@ -26,7 +26,7 @@ the commit index, would have applied each entry in two ways.
 The loop calls `ForgetLeader` and `Campaign` from a seeded timer, which also lets a closed connection
 start an election at once.
 
-**Reads ride on entries.** An entry that is proposed after a read and commits in the same term confirms
+**Reads ride on entries** (until [read-barriers.md](read-barriers.md)). An entry that is proposed after a read and commits in the same term confirms
 leadership as well as a heartbeat round does. A busy partition sends no message for reads.
 
 **Checkpoints hold the newest membership.** raft ignores a snapshot that does not name its recipient, and the
