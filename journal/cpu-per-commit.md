@@ -70,3 +70,29 @@ were 1% of the profile. Appends that carry only a commit index were already drop
 | Avoiding the acknowledgment that a receive sends | 1.7%, but only for a connection with two unanswered requests, so it falls with the latency. |
 | Fewer log entries, to shorten the mark phase | A wrong guess. Entries were about 25,000 of 250,000 live objects. |
 | Sending the first commit of a tail read whole, for the client to cut | Not built: 1.3% on the node, which the client would pay, and a change of three SDKs. |
+| Profile-guided optimization, from profiles of `fleet` and `streams` | No gain beyond the noise in the five pairs below. Not adopted: it also recompiles every package. |
+| Rounds at least 1 ms apart above 10,000 requests/s per node | The same. Not adopted. |
+
+## Result
+
+**Both targets are missed.** These runs had an idle machine of 32 cores, with loopback and 48 GiB prefaulted: 3 nodes of 4 cores, the store on 2, and 18 generator
+processes on 18. Each is 15 s after a warm-up of 10 s, with timeouts of 2 s. They include the changes to the caches and the pacing of bursts. Each cell has the run without
+and then with profile-guided optimization, which alternated. No answer was wrong.
+
+| Offered commits/s | Data | Round interval | Commit p50/p99, ms | Send delay p99, ms | CPU per commit, us | Steal time, cores |
+| --: | --- | --- | --- | --- | --- | --- |
+| 70,000 | Disk, syncs of 0.6 ms | Default | 3.8/14.0; 3.5/14.3 | 2.1; 1.8 | 107; 108 | 0.4; 0.1 |
+| 70,000 | The same | At least 1 ms | 3.7/12.4; 4.4/14.7 | 1.6; 2.2 | 102; 108 | 0.1; 0.3 |
+| 100,000 | tmpfs | Default | 4.7/48; 3.6/29 | 5.6; 4.3 | 86; 84 | 1.0; 0.0 |
+| 100,000 | tmpfs | At least 1 ms | 4.0/30; 4.4/29 | 3.2; 3.3 | 81; 84 | 0.1; 0.2 |
+| 180,000 | tmpfs | Default | 155,000/s; 159,000/s complete | 14; 15 | 70; 67 | 0.0; 0.0 |
+
+- No request failed at 70,000 and 100,000/s. Most seconds without a burst had a p99 of 5 to 12 ms at 70,000/s, and those with one 13 to 23.
+- **No run is valid as a measurement of latency**, because the generator's send delay has a p99 above 1 ms. The latencies are upper bounds. A generator spends about 100 us per commit,
+  a third of it in the kernel, so a burst of 190,000/s needs all of its 18 cores. Showing the target takes more cores for the clients.
+- The nodes are a limit too. Saturated, they complete 157,000/s on 11 cores, which is below the 190,000/s of a burst.
+- At 180,000/s a commit allocates 16 KB instead of 8. The cause was not examined. Waiting requests are copied and decoded twice, and reads may reach the store.
+- Release 0.4.0 was not run in this series. It completed 79,000 to 94,000/s in an earlier one, on the real disk.
+
+In a burst, the passes over the sockets with validation take 30% of the CPU, the reads 20%, the other sends 19% and the event loop 15%. A large step needs fewer TCP sends per commit, which only clients with several requests
+per connection allow: `streams` takes 28 us per delta at 250,000/s, with its deliveries.
