@@ -20,7 +20,8 @@ async def test_commit_read_stat_flush_delete(client, session_id):
     page = await client.read(session_id, from_index=1, limit=1)
     assert (page.messages, page.first_index, page.has_more) == ([b""], 1, True)
     await client.flush(session_id)
-    assert await client.stat(session_id) == qcommit.SessionStat(result.version, 0, 3, result.commit_time, True)
+    expected_stat = qcommit.SessionStat(result.version, 0, 3, result.commit_time, True, size_bytes=3)
+    assert await client.stat(session_id) == expected_stat
     await client.commit(session_id, [b"b"], truncate_from=2, trim_before=1)
     await client.flush()
     assert (await client.read(session_id)).messages == [b"", b"b"]
