@@ -93,7 +93,7 @@ The generator's send delay had a p99 above 1 ms in all rows but the first, so th
 - A prefix watcher beside 200,000 deltas/s had a change 6.5 ms after the commit's start, and 13 ms at p99.
 - 500,000 idle watchers per node took 352 bytes each. One Go client with 70,000 watches commits normally, but with a p99 of 260 ms during the 3 s in which it starts them all.
 
-The roofline is the kernel. With 150 clients, a delta costs up to one read and three writes of 2 to 7 us each until rounds share packets, and about 14 us outside the kernel, of which no function has more than a tenth.
+The roofline is the kernel. With 150 clients, a delta costs up to one read and three writes of 2 to 7 us each until rounds share packets, and about 16 us outside the kernel, of which no function has more than a tenth.
 At 400,000/s that is 9 of 12 cores, and a flush or a collection then queues commits. An event needs a write of its own, so 100,000 deltas/s to browsers take 2.5 cores in the kernel alone.
 
 | Change | Gain by itself |
