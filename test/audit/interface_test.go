@@ -63,7 +63,7 @@ func checkOperations(t *testing.T, c *cluster) {
 		`{"messages":[""],"first_index":2,"next_index":3*"has_more":true*`)
 	c.requireResponse(t, "flush", session+`}`, 200, `{}`)
 	c.requireResponse(t, "stat", session+`}`, 200,
-		`{"version":*,"first_index":1,"next_index":4,"update_time":"*Z","flushed":true}`)
+		`{"version":*,"first_index":1,"next_index":4,"update_time":"*Z","flushed":true,"size_bytes":10}`)
 	output, err := c.runCommand("export", "--store", c.Store.URL, "--prefix", "a/")
 	const expectedExport = session +
 		`,"version":*,"first_index":1,"commit_time":"*Z","encoding":"json","messages":["\u00e9<"]}` + "\n" +

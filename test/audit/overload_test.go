@@ -72,7 +72,7 @@ func TestRefusedCommitsHaveNoEffect(t *testing.T) {
 			t.Fatalf("commit %d of 512 KiB into a buffer of 16 MiB: %v, expected buffer_full", acknowledgedCount, err)
 		}
 	}
-	c.requireResponse(t, "stat", `{"session_id":"s"}`, 200, `*"flushed":false}`)
+	c.requireResponse(t, "stat", `{"session_id":"s"}`, 200, `*"flushed":false,"size_bytes":*}`)
 	if *runsSlow {
 		waitUntil(t, time.Minute, func() error {
 			response, content, err := sendHTTP(t.Context(), http.MethodPost,
@@ -98,8 +98,8 @@ func TestRefusedCommitsHaveNoEffect(t *testing.T) {
 	c.startNode(c.Nodes[2])
 	c.setStoreFaults(`{"down":false}`)
 	c.requireResponse(t, "flush", `{}`, 200, `{}`)
-	c.requireResponse(t, "stat", `{"session_id":"s"}`, 200, fmt.Sprintf(`*"next_index":%d,*"flushed":true}`,
-		acknowledgedCount))
+	c.requireResponse(t, "stat", `{"session_id":"s"}`, 200, fmt.Sprintf(
+		`*"next_index":%d,*"flushed":true,"size_bytes":%d}`, acknowledgedCount, acknowledgedCount*len(message)))
 	if code != codeOutcomeUnknown {
 		c.requireResponse(t, "stat", `{"session_id":"minority"}`, 404, `*`)
 	}
