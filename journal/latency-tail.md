@@ -87,11 +87,27 @@ A longer delay [had failed](saturated-nodes.md#a-node-returns-to-two-survivors-a
 The commits in both a burst and a mark phase fell from 0.3% to under 0.05% of all at 30,000/s, and from 1.1% to 0.1% at 80,000/s.
 The effect of the slower background work on the latency is **not established**, because the runs without it had different steal time.
 
+## Result
+
+Alternating runs of 20 s on the real disk, without TLS or the tracer. Both versions had the corrected benchmark. Cells have the p50, the p99 and that of the worst 10 s.
+
+| Version | Steal | Go | Python | TypeScript | Go: p99.9 | Tail read p99 |
+| --- | --: | --- | --- | --- | --: | --: |
+| `b9f5e58` | 0.01 | 7.4; 10.3; 10.6 | 7.7; 11.4; 11.7 | 7.9; 12.4; 12.4 | 14.7 | 10.2 |
+| With these changes | 0.01 | 6.5; 9.5; **9.7** | 6.8; 10.0; 10.1 | 6.9; 11.1; 11.6 | 16.1 | 6.2 |
+| `b9f5e58` | 0.02 | 7.5; 11.2; 12.9 | 7.9; 10.5; 10.6 | 7.9; 12.0; 13.0 | 21.5 | 10.9 |
+| With these changes | 0.07 | 6.7; 12.7; 13.8 | 7.1; 12.1; 12.6 | 7.3; 13.5; 13.9 | 25.6 | 9.3 |
+
+**The target is missed.** The median fell by 0.9. The Go SDK stays below 10 only on a nearly idle host and without a margin, and the p99.9 did not improve.
+The newer version also has reads without a sync. TypeScript's p99 is 1 to 2 above Go's. Its worker's send delay has a p99 of 1.2 to 1.8, and neither V8's
+optimizer nor its parallel collector explained that. With TLS, the only runs had 0.35 and 2.4 cores of steal time, and a p99 of 14 and 22.
+
 ## What did not help
 
 | Attempt | Result |
 | --- | --- |
 | Polling for 0.3 ms before each sleep | 6.25 instead of 6.42, for 0.5 cores; no gain on a busy host. It would also hide a node's spare capacity from the balancer. |
+| 64 entries in flight per partition instead of 16 | No effect |
 | A timer slack of 1 us instead of 50 | 0.05 less, mostly in the emulated sync |
 | Kernel time slices of 0.1 ms (`sched_setattr`) | No effect, also during collections |
 | Sleeping in raw system calls, which keep their processor | No effect |
@@ -106,7 +122,7 @@ Wrong guesses:
 
 ## What limits the tail now
 
-- **The host.** A commit needs about twelve wake-ups on three machines, and each waits if the host has taken the virtual CPU. With 0.05 cores of steal time, the p99 was 10.2.
+- **The host.** A commit needs about twelve wake-ups on three machines, and each waits if the host has taken the virtual CPU. With 0.05 to 0.07 cores of steal time, the p99 was 9.5 to 12.7.
   With 0.35 it was 15, with 2.4 it was 22, and with 5 it was 44.
 - **The leader's mark phase** takes 10 to 25 ms in every 5 s, for about 100,000 objects. Go marks on every idle processor and has no setting against that. Half of the commits that meet
   it take over 10 ms, which is 0.3% of all. Fewer collections need more memory.
