@@ -84,11 +84,11 @@ func (r *runner) runStep(s step) {
 	switch {
 	case s.Run != nil:
 		r.startCalls(*s.Run)
-		r.waitForResults(false)
+		r.waitForResults(false, 0)
 	case s.Start != nil:
 		r.startCalls(*s.Start)
 	case s.WaitForResults != nil:
-		r.waitForResults(s.WaitForResults.InCallOrder)
+		r.waitForResults(s.WaitForResults.InCallOrder, s.WaitForResults.PendingCount)
 	case s.WaitForAttemptCount > 0 || s.WaitForWatchCount > 0:
 		r.waitForTraffic(s.WaitForAttemptCount, s.WaitForWatchCount)
 	case s.WaitForSubscriptions != nil:
@@ -159,8 +159,8 @@ func (r *runner) startCalls(template call) {
 	}
 }
 
-func (r *runner) waitForResults(inCallOrder bool) {
-	for timeout := time.After(stepTimeout); r.resultCount < len(r.calls); r.resultCount++ {
+func (r *runner) waitForResults(inCallOrder bool, pendingCount int) {
+	for timeout := time.After(stepTimeout); r.resultCount < len(r.calls)-pendingCount; r.resultCount++ {
 		select {
 		case <-timeout:
 			r.failStep("%d calls have no result after %v", len(r.calls)-r.resultCount, stepTimeout)

@@ -21,6 +21,8 @@ type step struct {
 	Run, Start     *call
 	WaitForResults *struct {
 		InCallOrder bool `yaml:"in_call_order"`
+		// PendingCount calls remain without a result.
+		PendingCount int `yaml:"pending_count"`
 	} `yaml:"wait_for_results"`
 	WaitForAttemptCount int `yaml:"wait_for_attempt_count"`
 	WaitForWatchCount   int `yaml:"wait_for_watch_count"`

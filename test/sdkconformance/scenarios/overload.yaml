@@ -86,9 +86,9 @@
     - start: {session: a}
     - wait_for_attempt_count: 2
     - start: {session: older, timeout_ms: 100000}
-    - start: {session: "b#", count: 20, timeout_ms: 400, error: unavailable}
+    - start: {session: "b#", count: 20, timeout_ms: 2000, error: unavailable}
     - start: {session: newer, timeout_ms: 300000}
-    - sleep: 1s
+    - wait_for_results: {pending_count: 3}
     - release_requests: 0
     - wait_for_results: {}
     - expect_traffic:
