@@ -80,6 +80,8 @@ The generator's send delay had a p99 above 1 ms in all rows but the first, so th
 | Workload | Deltas/s | Commit | Delivery | CPU per delta, us | Steal, cores |
 | --- | --: | --- | --- | --: | --: |
 | `streams`, with a kill | 100,000 | 3.3 / 8.2 | 3.3 / 8.3 | | Not recorded |
+| `streams` | 120,000 | 3.7 / 8.0 | 3.7 / 8.1 | 62 | 0.5 |
+| `streams` | 200,000 | 6.1 / 15.6 | 6.1 / 16.0 | 40 | 0.5 |
 | `streams` on tmpfs | 200,000 | 3.4 / 9.0 | 3.4 / 9.5 | 43 | 0.3 |
 | `streams` | 200,000 | 6.3 / 14.5 | 6.3 / 15.0 | 39 | 1.4 |
 | `streams` | 300,000 | 6.0 / 16.5 | 6.1 / 17.0 | 28 | 0 |
@@ -89,7 +91,7 @@ The generator's send delay had a p99 above 1 ms in all rows but the first, so th
 | `streams-fan-out` | 100,000 | 2.9 / 12.2 | 2.8 / 12.7, and 9.7 / 23 to the large sessions | 71 | 0.1 |
 
 - A delivery takes about 0.1 ms longer than its acknowledgment. What remains is the latency of the commit.
-- The longest delivery after a kill took 416 ms in one run and 84 in another. The longest commit took 393 and 79.
+- The longest delivery after a kill took 84, 132 and 158 ms at 200,000 deltas/s, and 416 in the one run at 100,000. The longest commits took 79, 112, 131 and 393.
 - A prefix watcher beside 200,000 deltas/s had a change 6.5 ms after the commit's start, and 13 ms at p99.
 - 500,000 idle watchers per node took 352 bytes each. One Go client with 70,000 watches commits normally, but with a p99 of 260 ms during the 3 s in which it starts them all.
 
@@ -100,7 +102,7 @@ At 400,000/s that is 9 of 12 cores, and a flush or a collection then queues comm
 | --- | --- |
 | Delay the next pass until the sends have used at most a third or a sixth of a node's cores | None. At 300,000/s the system calls per delta fell from 1.44 to 1.36 and 1.10, the CPU from 28 us to 27, and p99 rose from 16.5 to 17.5 and 20. Not kept. |
 | Two shards per node | None at 400,000/s: 25 us instead of 21 to 22, and a p99 of 36 |
-| Four times the requests in flight | At 400,000/s and 4 to 5 cores of steal, p50 fell from 225 to 32. Kept only for small commits with a sequence, whose work is about a quarter of a typical request's. |
+| Four times the requests in flight | At 400,000/s and 4 to 5 cores of steal, p50 fell from 225 to 32. Kept only for small commits with a sequence, whose work is about a quarter of a typical request's. That form has run at 400,000/s only with 4 to 5 cores of steal: p50 47 and p99 153 in one run, and 188 and 1,974 in another. |
 
 ## Checks
 
