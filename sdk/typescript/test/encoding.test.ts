@@ -203,7 +203,11 @@ test("decodes pushes", () => {
   const { responses } = createResponseBatch(2 ** 32);
   const pushes = responses.flatMap(({ read, watchPrefix }) => ((read ?? watchPrefix) ? { read, watchPrefix } : []));
   const batch = { ...createResponseBatch(1), pushes: pushes.map((push) => ({ ids: [1n, 300n], ...push })) };
-  const decoded = decodeBatch(Buffer.from(generated.ResponseBatch.encode(batch).finish())).pushes;
+  const encoded = generated.ResponseBatch.encode({
+    ...batch,
+    pushes: batch.pushes.map((push) => ({ ...push, listChanges: undefined })),
+  }).finish();
+  const decoded = decodeBatch(Buffer.from(encoded)).pushes;
   expect(decoded?.map(({ ids, name, body }) => ({ ...decodeResult(name, body), id: undefined, ids }))).toEqual(
     convertValue(batch.pushes),
   );
