@@ -48,6 +48,8 @@ Four more counterexamples need no exclusion. They are defects of release 0.4.0, 
 The repair for promotions caused a livelock, which the simulation found. If only the learner had its promotion and two voters restarted, they refused every
 log that was shorter than the learner's, and the learner could not campaign. The model had accepted any node's log as electable, and now accepts only a voter's.
 A pending voter's term still counts, but not its log: until a report shows its promotion to be committed, the old voters have had a quorum for each committed entry.
+That was first stated without an exception. A learner that has applied nothing can already have the end of the joint membership, and later entries that
+only it and the old disk have acknowledged. Its log therefore counts from that entry on. A reader of the code found this: the exhaustive searches have too few entries for it.
 
 ## Wrong guesses
 

@@ -35,6 +35,7 @@ func (v pendingVoters) recordEntries(entries []*raftpb.Entry) error {
 	return nil
 }
 
+// listMembers names a member once for each membership of the log in which it is a pending voter.
 func (v pendingVoters) listMembers() (members []*rpb.Member) {
 	for _, membership := range v.metadata.AppendedMemberships {
 		term, err := v.log.Term(membership.Index)
@@ -48,6 +49,12 @@ func (v pendingVoters) listMembers() (members []*rpb.Member) {
 		}
 	}
 	return members
+}
+
+// hasMembershipAfterPromotion takes a result of listMembers. After such a membership, a quorum can lack the old voters.
+func hasMembershipAfterPromotion(pending []*rpb.Member, replicaID uint64) bool {
+	isReplica := func(member *rpb.Member) bool { return member.ReplicaId == replicaID }
+	return slices.ContainsFunc(pending[slices.IndexFunc(pending, isReplica)+1:], isReplica)
 }
 
 func isVoter(membership *rpb.Membership, replicaID uint64) bool {

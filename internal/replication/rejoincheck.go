@@ -110,7 +110,8 @@ func (c *RejoinCheck) buildView() rejoin.View[uint64] {
 			isAwaited := awaitsStore || !report.HasReported && c.host.Now() < c.startWait.deadline && !c.isLost(member)
 			report.IsSilent = !isAwaited && c.host.Now()-max(c.closedAt, report.receivedAt) >= timeouts.RejoinSilence
 			report.IsLost, report.IsCovered = c.isLost(member), c.isCovered(member, false)
-			report.IsPending = !isVoter(c.knownMembership, member.ReplicaId)
+			report.IsPending = !isVoter(c.knownMembership, member.ReplicaId) &&
+				!hasMembershipAfterPromotion(report.pendingVoters, member.ReplicaId)
 			view.OtherVoters = append(view.OtherVoters, report.Voter)
 		}
 	}

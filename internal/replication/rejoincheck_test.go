@@ -65,6 +65,13 @@ func TestRejoinNeedsReportOfPendingVoter(t *testing.T) {
 	if !c.MayVote(c.buildView(), 10, f.getLogEnd().toRejoinLogEnd()) {
 		t.Error("the log of replica 4, which cannot campaign, prevents an election")
 	}
+	c.addReport(&rpb.ReplicaReport{
+		ReplicaId: 4, Round: &c.round, Term: 9, LastTerm: 9, LastIndex: 100,
+		PendingVoters: []*rpb.Member{{ReplicaId: 4, NodeId: 4}, {ReplicaId: 4, NodeId: 4}},
+	})
+	if c.MayVote(c.buildView(), 10, f.getLogEnd().toRejoinLogEnd()) {
+		t.Error("the log of replica 4 does not count, although it has the end of the joint membership")
+	}
 }
 
 func TestRejoinDiscardsReportsOnlyIfVotersChange(t *testing.T) {

@@ -45,6 +45,8 @@ const (
 	rulePendingOwnPromotion
 	// That learner's log does not restrict votes.
 	rulePendingLog
+	// That log does restrict them once it has the end of the joint membership.
+	ruleLaterMembership
 	// A replica omits a silent voter only with the evidence of an exclusion.
 	ruleEvidence
 	// The log in a report with new evidence replaces that of the sender's earlier reports.

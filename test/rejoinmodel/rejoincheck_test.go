@@ -16,7 +16,8 @@ func (m *model) buildView(n *node, id nodeID, silentNodes nodeSet, buffer *voter
 		}
 		voter := n.reports[peer]
 		voter.IsSilent = silentNodes.contains(peer)
-		voter.IsPending = !voters.contains(peer) && m.has(rulePendingLog)
+		voter.IsPending = !voters.contains(peer) && m.has(rulePendingLog) &&
+			(voter.LogEnd.Index < uint8(newMembership) || !m.has(ruleLaterMembership))
 		reporter, exists := m.getThirdVoter(n.knownMembership, id, peer)
 		voter.IsCovered = exists && !hasPendingVoter && n.evidence.Covers(uint8(peer), uint8(reporter)) ||
 			!m.has(ruleEvidence)

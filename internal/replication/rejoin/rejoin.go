@@ -50,7 +50,8 @@ type Voter[N Number] struct {
 	IsCovered bool
 	// IsOutdated is set by the caller as AddReport requires.
 	IsOutdated bool
-	// IsPending is set by the caller for a learner whose promotion no report shows to be committed.
+	// IsPending is set by the caller for a learner whose promotion no report shows to be committed, and whose log
+	// has no later membership.
 	IsPending bool
 }
 
