@@ -96,3 +96,9 @@ and then with profile-guided optimization, which alternated. No answer was wrong
 
 In a burst, the passes over the sockets with validation take 30% of the CPU, the reads 20%, the other sends 19% and the event loop 15%. A large step needs fewer TCP sends per commit, which only clients with several requests
 per connection allow: `streams` takes 28 us per delta at 250,000/s, with its deliveries.
+
+## The spare heap is removed
+
+The heap's limit no longer grows into spare memory; `0306eec` has that code. A flood of large reads also allocates many small objects, and took a node to
+1,540 to 1,610 MiB in about a third of the runs, above the cap of 1,536. Counting only cycles with a mean object below 2 KiB exceeded it in 3 of 6 runs.
+Without the growth, 6 runs had 1,034 to 1,059. At 80,000 commits/s, collections are therefore less than 5 s apart again. The latency was not measured again.

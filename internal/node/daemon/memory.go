@@ -13,8 +13,6 @@ const (
 	uploadMemory = 150 << 20
 	// overloadMemory is the allowance for the requests and responses of an overload.
 	overloadMemory = 700 << 20
-	// maxSpareHeapSize holds the garbage of 100,000 commits/s on three nodes.
-	maxSpareHeapSize = 1536 << 20
 
 	releaseInterval = 5 * time.Second
 )
@@ -38,9 +36,5 @@ func (o *Options) planMemory(cgroupLimit, systemSize int64) goruntime.Policy {
 		CollectionInterval: 8 * time.Second,
 		MaxHeapSize:        heapCacheSize + workingMemory,
 		OffHeapSize:        o.GetObjectCacheSize() + uploadMemory + min(o.GetDiskCacheIndexSize(), o.SpareMemorySize),
-
-		MinCollectionInterval: 5 * time.Second,
-		// The indexes leave this share of the spare memory.
-		SpareHeapSize: min(o.SpareMemorySize*3/8, maxSpareHeapSize),
 	}
 }

@@ -26,40 +26,36 @@ func readMetric(name string) uint64 {
 // path, it also prefaults a heap of at least minHeapSize with huge pages, up to the size at which the next
 // collection starts and at twice the allocation rate. MinimizeIdleMemory suspends both.
 func StartHeapTuning() {
-	const sizeMetric, countMetric = "/gc/heap/allocs:bytes", "/gc/heap/allocs:objects"
-	startTime, startSize, startCount := time.Now(), readMetric(sizeMetric), readMetric(countMetric)
+	startTime, startSize := time.Now(), readMetric("/gc/heap/allocs:bytes")
 	finishCycle := func() {
 		defer StartHeapTuning()
 		elapsed := time.Since(startTime)
-		adjustHeap(allocationRate{
-			size:        float64(readMetric(sizeMetric)-startSize) / elapsed.Seconds(),
-			objectCount: float64(readMetric(countMetric)-startCount) / elapsed.Seconds(),
-		}, elapsed)
+		adjustHeap(float64(readMetric("/gc/heap/allocs:bytes")-startSize)/elapsed.Seconds(), elapsed)
 	}
 	runtime.AddCleanup(new([64]byte), func(struct{}) { go finishCycle() }, struct{}{})
 }
 
-func adjustHeap(rate allocationRate, elapsed time.Duration) {
+func adjustHeap(allocationRate float64, elapsed time.Duration) {
 	if isProcessIdle() {
 		applyIdleGCPercent()
 		getRegion().restartPrefault()
 		return
 	}
-	updateGCPercent(rate, elapsed)
+	updateGCPercent(allocationRate, elapsed)
 	if goal := readMetric("/gc/heap/goal:bytes"); goal >= minHeapSize {
-		getRegion().prefault(goal, max(2*rate.size, minPrefaultRate))
+		getRegion().prefault(goal, max(2*allocationRate, minPrefaultRate))
 	}
 }
 
-// updateGCPercent takes the rate and the duration of the last collection cycle.
-func updateGCPercent(rate allocationRate, elapsed time.Duration) {
+// updateGCPercent takes the allocated bytes per second and the duration of the last collection cycle.
+func updateGCPercent(allocationRate float64, elapsed time.Duration) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	liveSize := int64(readMetric("/gc/heap/live:bytes"))
-	setMemoryLimit(currentPolicy.fitLoad(liveSize, rate).GetHeapLimit(currentCgroupLimit) + currentPolicy.BallastSize)
+	setMemoryLimit(currentPolicy.fitLiveHeap(liveSize).GetHeapLimit(currentCgroupLimit) + currentPolicy.BallastSize)
 	// The interval grows in steps, so that a short burst of allocations maps little memory.
 	interval := min(3*elapsed, currentPolicy.CollectionInterval)
-	percent := max(defaultGCPercent, currentPolicy.GCPercent, getGCPercent(rate.size*interval.Seconds()))
+	percent := max(defaultGCPercent, currentPolicy.GCPercent, getGCPercent(allocationRate*interval.Seconds()))
 	// The goal stays below the limit, unless that would take half of the room above the live heap.
 	limit := float64(readMetric("/gc/gomemlimit:bytes"))
 	if maxGrowth := limit*maxGoalPercent/100 - float64(liveSize); 2*maxGrowth > limit-float64(liveSize) {

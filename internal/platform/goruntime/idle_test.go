@@ -38,7 +38,7 @@ func TestHeapGrowsOnlyWhileTheProcessIsBusy(t *testing.T) {
 	defer func() { garbage = nil }()
 	for isIdle, expected := range map[bool]uint64{true: idleGCPercent, false: 200} {
 		idleCheck.Store(new(func() bool { return isIdle }))
-		adjustHeap(allocationRate{size: 1 << 40}, time.Second)
+		adjustHeap(1<<40, time.Second)
 		if percent := readMetric("/gc/gogc:percent"); percent != expected {
 			t.Errorf("isIdle is %v and the GC percentage is %d, expected %d", isIdle, percent, expected)
 		}

@@ -27,8 +27,6 @@ const (
 	// maxGoalPercent is the heap at which a collection ends, relative to the memory limit. At the limit itself, each
 	// allocation returns other pages to the kernel, which clears them again at their next use.
 	maxGoalPercent = 85
-	// maxCountedObjectSize keeps a flood of large requests from counting as a high rate of small ones.
-	maxCountedObjectSize = 512
 )
 
 // Policy describes how a process trades memory for fewer collections. The zero value is the runtime's
@@ -43,10 +41,6 @@ type Policy struct {
 	BallastSize int64
 	// MaxHeapSize bounds the growth, unless the live heap needs more. 0 leaves only the bound of the cgroup.
 	MaxHeapSize int64
-	// SpareHeapSize is added to MaxHeapSize as far as collections of small objects would otherwise be less than
-	// MinCollectionInterval apart.
-	SpareHeapSize         int64
-	MinCollectionInterval time.Duration
 	// OffHeapSize is the memory that counts for the cgroup, but is unknown to the runtime.
 	OffHeapSize int64
 }
@@ -85,16 +79,9 @@ func setMemoryLimit(limit int64) {
 	}
 }
 
-// allocationRate is per second.
-type allocationRate struct{ size, objectCount float64 }
-
-// fitLoad raises MaxHeapSize for a live heap of liveSize bytes, and for the garbage of rate.
-func (p Policy) fitLoad(liveSize int64, rate allocationRate) Policy {
+func (p Policy) fitLiveHeap(liveSize int64) Policy {
 	if p.MaxHeapSize != 0 {
-		liveSize -= p.BallastSize
-		garbageSize := min(rate.size, rate.objectCount*maxCountedObjectSize) * p.MinCollectionInterval.Seconds()
-		neededSize := min((liveSize+int64(garbageSize))*100/maxGoalPercent, p.MaxHeapSize+p.SpareHeapSize)
-		p.MaxHeapSize = max(p.MaxHeapSize, neededSize, liveSize*minLimitPercent/100)
+		p.MaxHeapSize = max(p.MaxHeapSize, (liveSize-p.BallastSize)*minLimitPercent/100)
 	}
 	return p
 }

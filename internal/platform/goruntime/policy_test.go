@@ -20,7 +20,7 @@ func TestPolicyAppliesUnlessTheEnvironmentOverridesIt(t *testing.T) {
 	t.Setenv("GOGC", "50")
 	t.Setenv("GOMEMLIMIT", "1TiB")
 	ApplyPolicy(policy)
-	updateGCPercent(allocationRate{size: 1 << 30}, time.Minute)
+	updateGCPercent(1<<30, time.Minute)
 	requireSettings(50, 1<<40)
 
 	t.Setenv("GOGC", "")
@@ -28,26 +28,11 @@ func TestPolicyAppliesUnlessTheEnvironmentOverridesIt(t *testing.T) {
 	ApplyPolicy(policy)
 	requireSettings(200, 128<<20)
 	debug.FreeOSMemory() // The live heap is now below the minimum of 4 MiB.
-	updateGCPercent(allocationRate{size: 4 << 20}, time.Minute)
+	updateGCPercent(4<<20, time.Minute)
 	requireSettings(800, 128<<20)
-	updateGCPercent(allocationRate{size: 1 << 30}, time.Minute)
+	updateGCPercent(1<<30, time.Minute)
 	if goal := readMetric("/gc/heap/goal:bytes"); goal < 64<<20 || goal > 128<<20*(maxGoalPercent+2)/100 {
 		t.Errorf("the goal is %d bytes, expected about %d%% of the limit", goal, maxGoalPercent)
-	}
-}
-
-func TestOnlyAHighRateOfSmallObjectsTakesSpareMemory(t *testing.T) {
-	policy := Policy{MaxHeapSize: 1000 << 20, SpareHeapSize: 1500 << 20, MinCollectionInterval: 5 * time.Second}
-	for _, test := range []struct {
-		rate        allocationRate
-		expectedMiB int64
-	}{
-		{allocationRate{50 << 20, 1e6}, 1000}, {allocationRate{260 << 20, 1e6}, 2000},
-		{allocationRate{900 << 20, 1e7}, 2500}, {allocationRate{2 << 30, 1e4}, 1000},
-	} {
-		if actual := policy.fitLoad(400<<20, test.rate).MaxHeapSize >> 20; actual != test.expectedMiB {
-			t.Errorf("%+v: the limit is %d MiB", test, actual)
-		}
 	}
 }
 
@@ -55,7 +40,7 @@ func TestHeapLimitStaysAboveTheLiveHeapWithinTheCgroup(t *testing.T) {
 	for _, test := range []struct{ liveSize, cgroupLimit, expected int64 }{
 		{400, 10000, 1000}, {1000, 10000, 1750}, {1000, 1500, 1350},
 	} {
-		limit := Policy{MaxHeapSize: 1000}.fitLoad(test.liveSize, allocationRate{}).GetHeapLimit(test.cgroupLimit)
+		limit := Policy{MaxHeapSize: 1000}.fitLiveHeap(test.liveSize).GetHeapLimit(test.cgroupLimit)
 		if limit != test.expected {
 			t.Errorf("%+v: the limit is %d", test, limit)
 		}
