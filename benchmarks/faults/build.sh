@@ -22,7 +22,7 @@ cp -r "$root"/internal/devtools/{bench,devcluster} internal/devtools/
 cp "$root"/cmd/qcommit/bench*.go cmd/qcommit/
 # In a source tree without the package cli, other commands call printReport of the replaced bench.go.
 if [[ ! -d cmd/internal/cli ]]; then
-  tar -C "$root" -c cmd/internal/cli/output.go | tar -x
+  tar -C "$root" -c cmd/internal/cli/{output,terminal}.go | tar -x
   printf '%s\n' 'package main' 'import "github.com/qcommit/qcommit/cmd/internal/cli"' \
     'var printReport = cli.PrintReport' >cmd/qcommit/print_report.go
 fi
