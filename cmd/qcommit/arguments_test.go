@@ -53,6 +53,7 @@ func checkRefusal(t *testing.T, expectedText string, path []string, arguments ..
 }
 
 func TestEveryRepeatedFlagAccumulatesOrIsRefused(t *testing.T) {
+	const validTime = "2027-01-08T14:30:00Z"
 	runForEachFlag(t, func(t *testing.T, path []string, flag *pflag.Flag) {
 		option := "--" + flag.Name + "="
 		if flagType := flag.Value.Type(); strings.HasSuffix(flagType, "Slice") || strings.HasSuffix(flagType, "Array") {
@@ -62,7 +63,7 @@ func TestEveryRepeatedFlagAccumulatesOrIsRefused(t *testing.T) {
 			}
 			return
 		}
-		for _, value := range []string{flag.DefValue, "1", "json", "auto", "0/1", "https://a.example"} {
+		for _, value := range []string{flag.DefValue, "1", "json", "auto", "0/1", "https://a.example", validTime} {
 			if _, err := parseCommandLine(t, path, option+value); err == nil {
 				checkRefusal(t, "is repeated", path, option+value, option+"12345")
 				return

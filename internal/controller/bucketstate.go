@@ -38,19 +38,22 @@ func (o *observations) getBucketState(clusterMap *clustermap.Map) controllerpb.B
 	return state
 }
 
-// exchangeLastManifestKey must precede the recording of report. It returns "" while the manifest's partition has no
+// exchangeLastPublication must precede the recording of report. It returns "" while the manifest's partition has no
 // leader, because nothing would publish it again after a loss, and all flushes would wait.
-func (l *leader) exchangeLastManifestKey(report *controllerpb.NodeReport) string {
-	key := report.LastManifestKey
-	if key != "" && key != l.observations.GetNodeReport(report.Node.Id).GetLastManifestKey() {
-		l.lastManifestKey = key
+func (l *leader) exchangeLastPublication(report *controllerpb.NodeReport) (manifestKey, indexKey string) {
+	key, previous := report.LastManifestKey, l.observations.GetNodeReport(report.Node.Id)
+	if key != "" && key != previous.GetLastManifestKey() {
+		l.lastManifestKey, l.lastIndexKey = key, report.LastIndexKey
+		if previous == nil {
+			l.lastIndexKey = ""
+		}
 	}
 	id, isValid := format.ParseManifestKey(l.lastManifestKey)
 	group := l.clusterMap.GetGroup(id.Range.First)
 	if !isValid || group == nil || l.observations.GetLeaderReport(group) == nil {
-		return ""
+		return "", ""
 	}
-	return l.lastManifestKey
+	return l.lastManifestKey, l.lastIndexKey
 }
 
 // bucketFollower suspends the node's flushes until its store is known to be current. It belongs to the agent's task.
@@ -81,7 +84,7 @@ func (f *bucketFollower) loadBucketState() {
 // followBucketState applies the state in a reply of the controller leader.
 func (f *bucketFollower) followBucketState(reply *controllerpb.ReportReply) {
 	if reply.HintEpoch != 0 {
-		f.partitions.SetClusterManifestKey(reply.LastManifestKey)
+		f.partitions.SetClusterPublication(reply.LastManifestKey, reply.LastIndexKey)
 	}
 	switch {
 	case reply.BucketState == controllerpb.BucketState_BUCKET_OUTDATED:

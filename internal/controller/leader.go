@@ -59,8 +59,10 @@ type leader struct {
 	leaderships  leaderships
 	requests     []pendingRequest
 	bucketState  controllerpb.BucketState
-	// lastManifestKey is the last publication that a node has reported.
-	lastManifestKey string
+
+	routingKeyAttempt routingKeyAttempt
+	// lastManifestKey and lastIndexKey describe the last publication that a node has reported.
+	lastManifestKey, lastIndexKey string
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
 	// waitingLearners holds, by replica ID, the learners that wait for a snapshot or for entries.
@@ -132,7 +134,7 @@ func describeTargets(clusterMap *clustermap.Map, group *clustermap.Group) (descr
 // recordReport notes a node's report and completes the reply.
 func (l *leader) recordReport(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
 	l.metrics.reports.Inc()
-	reply.LastManifestKey = l.exchangeLastManifestKey(report)
+	reply.LastManifestKey, reply.LastIndexKey = l.exchangeLastPublication(report)
 	reply.Challenge = l.recordContact(report)
 	reply.HasRecordedErasureHolders = l.erasure.hasRecordedHolders
 	l.addHints(report, reply)
@@ -170,6 +172,7 @@ func (l *leader) takeStep() {
 	l.updateHints()
 	l.reconcileSettings(draft)
 	draft.AdvanceFormatVersion(l.observations)
+	l.advanceRoutingKeys(draft, now)
 	l.serveRequests(draft, now)
 	l.updateSlowNodes(draft, now)
 	l.redirectStalledMoves(draft, now)

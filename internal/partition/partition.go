@@ -59,6 +59,7 @@ func (p *partition) Process() {
 	if p.writer == nil && !p.state.Group.IsBlocked() {
 		p.endWatches() // A blocked leader accepts watches, and loses its leadership without SetLeading.
 	}
+	p.advanceRoutingKeys()
 	p.flushes.Advance()
 	p.processWrites()
 }
@@ -70,6 +71,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 		return err
 	}
 	p.createSkippedHalves(manifest.Depth)
+	p.observeRoutingKeys(manifest)
 	p.releaseState()
 	p.state.Manifest, p.state.Published, p.state.Unpublished = manifest, manifest, nil
 	p.state.IsPublicationPending = logentry.PrecedesPublication(manifest, index)

@@ -44,7 +44,8 @@ type Shard struct {
 	// results leave the event loop at the end of each iteration.
 	results                         backend.ResultBatch
 	nextUpdate, nextManifestTimesAt time.Duration
-	// All partitions reuse entryBuffer and appliedRecords.
+	// All partitions reuse the fields below.
+	spareWrites    spareWrites
 	entryBuffer    []byte
 	appliedRecords session.RecordBatch
 }

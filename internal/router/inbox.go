@@ -39,13 +39,14 @@ func (d *dispatcher) post(call *call) bool {
 	return true
 }
 
-// drainAndUnlock drains the inbox. A caller that waits anyway also sends, if that cannot block.
+// drainAndUnlock drains the inbox. The caller also sends if that cannot block, and if it waits anyway or the stream is
+// idle. On a busy stream, its next calls may share the batch.
 func (d *dispatcher) drainAndUnlock(isBlocking bool) {
-	d.isPosting = isBlocking
+	d.isPosting = true
 	d.drainInboxLocked()
 	s := d.postedStream
 	d.isPosting, d.postedStream = false, nil
-	if s != nil && s.tryStartInlineSendLocked() {
+	if s != nil && (isBlocking || s.inFlightCount == 1) && s.tryStartInlineSendLocked() {
 		s.sendAndUnlock()
 		return
 	}

@@ -23,17 +23,18 @@ func (i clusterIdentity) isForeign(routes *pb.Routes) bool {
 // mapRefresher fetches the partition map, and binds the client to its cluster.
 type mapRefresher struct {
 	dispatcher *dispatcher
-	// cluster and hasGateways are those of the last partition map.
-	cluster      clusterIdentity
-	hasGateways  bool
-	isRefreshing bool
-	refreshTime  time.Duration
+	// cluster and hasGateways are those of the last partition map. acceptsRequestTokens stays set for one cluster.
+	cluster                           clusterIdentity
+	hasGateways, acceptsRequestTokens bool
+	isRefreshing                      bool
+	// refreshTime is the end of the last refresh, and mapRequestTime the start of the one that returned the map.
+	refreshTime, mapRequestTime time.Duration
 }
 
 // refreshNow returns when the partition map is applied.
 func (m *mapRefresher) refreshNow(ctx context.Context) error {
 	d := m.dispatcher
-	cluster := m.getCluster()
+	cluster, requestTime := m.getCluster(), d.runtime.Elapsed()
 	routes, failure := d.dialer.fetchRoutes(ctx, cluster, nil)
 	if failure != nil {
 		return &requestError{details: failure, cause: ctx.Err()}
@@ -41,7 +42,7 @@ func (m *mapRefresher) refreshNow(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	m.recordRefreshLocked()
-	m.applyMapLocked(routes, cluster)
+	m.applyMapLocked(routes, cluster, requestTime)
 	return nil
 }
 
@@ -79,7 +80,7 @@ func (m *mapRefresher) refreshRoutesLocked(now time.Duration, minInterval time.D
 		m.isRefreshing = false
 		m.recordRefreshLocked()
 		if failure == nil {
-			m.applyMapLocked(routes, cluster)
+			m.applyMapLocked(routes, cluster, now)
 		} else {
 			m.handleRefreshFailureLocked(failure)
 		}
@@ -87,14 +88,17 @@ func (m *mapRefresher) refreshRoutesLocked(now time.Duration, minInterval time.D
 }
 
 // applyMapLocked applies routes, which fetchRoutes has returned for checkedCluster.
-func (m *mapRefresher) applyMapLocked(routes *pb.Routes, checkedCluster clusterIdentity) {
+func (m *mapRefresher) applyMapLocked(routes *pb.Routes, checkedCluster clusterIdentity, requestTime time.Duration) {
 	d := m.dispatcher
 	if m.cluster != checkedCluster && m.cluster.isForeign(routes) {
 		return // A concurrent fetch has bound the client to another cluster.
 	}
-	m.hasGateways = routes.HasGateways
+	// A finalization is permanent, but a node that was cut off during it has an outdated map.
+	m.acceptsRequestTokens = routes.AcceptsRequestTokens || m.acceptsRequestTokens && !m.cluster.isForeign(routes)
+	m.hasGateways, m.mapRequestTime = routes.HasGateways, requestTime
 	var obsoleteStreams []*stream
 	if m.cluster.isForeign(routes) {
+		d.setRoutingKeysLocked(false)
 		obsoleteStreams = slices.Clone(d.streams.ordered)
 		d.streams.removeStreamsLocked(func(*stream) bool { return true })
 		for _, target := range d.partitions {

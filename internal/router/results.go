@@ -13,8 +13,7 @@ const maxInlineReportCount = 8
 
 // resultReporter runs the callbacks of completed calls, one at a time and in completion order.
 type resultReporter struct {
-	capacity *capacity
-	tasks    *sched.Group
+	tasks *sched.Group
 
 	// mutex is that of the client, and guards the fields below. A callback runs without it.
 	mutex *sync.Mutex
@@ -68,10 +67,12 @@ func (r *resultReporter) reportCompletedLocked() {
 	defer r.mutex.Lock()
 	// The release comes first so that a callback can start the next commit.
 	var weight int64
-	for _, call := range r.reported {
-		weight += call.weight
+	for index, call := range r.reported {
+		if weight += call.weight; index+1 == len(r.reported) || r.reported[index+1].capacity != call.capacity {
+			call.capacity.releaseWeight(weight)
+			weight = 0
+		}
 	}
-	r.capacity.releaseWeight(weight)
 	for _, call := range r.reported {
 		reportResult(call)
 	}

@@ -52,14 +52,15 @@ type Options struct {
 }
 
 // Router turns the operations of the API into calls to partitions. It is safe for concurrent use.
-type Router struct{ dispatcher *dispatcher }
+type Router struct{ dispatcher dispatcherView }
 
 // New returns a Router, which connects on first use.
 func New(options Options) *Router {
 	options.Timeout = cmp.Or(options.Timeout, timeouts.ClientCall)
 	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, DefaultMaxInFlightCount)
 	options.MaxInFlightBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
-	return &Router{newDispatcher(options)}
+	d := newDispatcher(options)
+	return &Router{dispatcherView{dispatcher: d, capacity: d.capacity}}
 }
 
 // Connect implements client.Client.Connect.
@@ -74,4 +75,9 @@ func (r *Router) IsIdle() bool {
 }
 
 // Close fails the incomplete calls, waits for their callbacks and closes all connections. No callback may call it.
-func (r *Router) Close() { r.dispatcher.close() }
+// It does nothing for a result of WithToken.
+func (r *Router) Close() {
+	if r.dispatcher.token == "" {
+		r.dispatcher.close()
+	}
+}

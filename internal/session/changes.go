@@ -11,8 +11,9 @@ import (
 // AppliedWrites is an entry that a leader has applied. Nobody changes the entry afterwards.
 type AppliedWrites struct {
 	Records RecordReader
-	// HistoryVersion is that of the partition's manifest.
+	// HistoryVersion and Scheme are those of the partition's manifest.
 	HistoryVersion uint64
+	Scheme         keyspace.Scheme
 }
 
 // Progress says that no later write to a session in Hashes has a version below NextVersion.
@@ -22,7 +23,7 @@ type Progress struct {
 }
 
 // LostRange says that the following events may omit writes to Hashes.
-type LostRange struct{ Hashes keyspace.Range }
+type LostRange struct{ Hashes keyspace.SessionRange }
 
 // DescribeChange returns what a prefix watch reports of a session with head.
 func DescribeChange(sessionID string, head format.Head, historyVersion uint64) *pb.SessionChange {

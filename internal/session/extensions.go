@@ -86,6 +86,7 @@ func (e *Evaluator) setExtensions(write Request, head format.Head, values *forma
 		return
 	}
 	ApplyOptions(&write.Extensions, e.getWriterEpoch(write, r.Head.Version), values)
+	e.addMeasuredSize(write, head, values)
 	countMessages(write, head, r, values)
 	if sizeLimit := values.GetEncodedSizeLimit(); cap(e.extensionBlock) < sizeLimit {
 		e.extensionBlock = make([]byte, 0, max(extensionBlockSize, sizeLimit))

@@ -29,7 +29,8 @@ func (sim *simulatedCluster) startWatchers() {
 				WithMetadata: sim.random.drawChance(0.5), WithCommitTimes: sim.random.drawChance(0.5),
 			}})
 		}
-		sim.watchers = append(sim.watchers, &prefixWatcher{prefix: drawElement(sim.random, "", "a/", "b")})
+		prefix := drawElement(sim.random, "", getGroupPrefix(sim.sessions[0].id), "b")
+		sim.watchers = append(sim.watchers, &prefixWatcher{prefix: prefix})
 	}
 	c := sim.newClient()
 	for _, w := range sim.watchers {

@@ -2,7 +2,8 @@ package backend
 
 import (
 	"cmp"
-	"fmt"
+	"encoding/binary"
+	"encoding/hex"
 	"math"
 	"strconv"
 	"strings"
@@ -37,7 +38,9 @@ func (k RecentKey) Compare(other RecentKey) int {
 
 // FormatSortPrefix returns text that ascends as the update time descends, so that clients merge every order alike.
 func (k RecentKey) FormatSortPrefix() string {
-	return fmt.Sprintf("%0*x", sortPrefixSize, math.MaxInt64-k.UpdateTime)
+	var sortKey [sortPrefixSize / 2]byte
+	binary.BigEndian.PutUint64(sortKey[:], uint64(math.MaxInt64-k.UpdateTime))
+	return hex.EncodeToString(sortKey[:])
 }
 
 // ParseRecentCursor decodes a sort key. The empty one precedes every session.

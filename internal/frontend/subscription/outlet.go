@@ -65,10 +65,8 @@ type Pushes struct {
 
 var pushesPool = sync.Pool{New: func() any { return new(Pushes) }}
 
-// NewOutlet returns an Outlet without subscriptions. The caller must call Close.
-func (h *Hub) NewOutlet(connection Connection) *Outlet {
-	return &Outlet{hub: h, connection: connection}
-}
+// InitializeOutlet prepares a zero Outlet, which is a part of its stream. The caller must call Close.
+func (h *Hub) InitializeOutlet(o *Outlet, connection Connection) { o.hub, o.connection = h, connection }
 
 // Request describes a new subscription.
 type Request struct {
@@ -76,11 +74,13 @@ type Request struct {
 	Credit uint32
 	// Memory is released at the end of the subscription.
 	Memory capacity.Grant
+	// Owner is for Outlet.EndMatching.
+	Owner any
 }
 
 // add returns a pending subscription, or an ended one after Close. join adds it to its topic.
 func (o *Outlet) add(request Request, join func(*Subscription)) *Subscription {
-	s := &Subscription{outlet: o, id: request.ID, credit: request.Credit, memory: request.Memory}
+	s := &Subscription{outlet: o, id: request.ID, credit: request.Credit, memory: request.Memory, owner: request.Owner}
 	o.hub.mutex.Lock()
 	defer o.hub.mutex.Unlock()
 	if o.isClosed {
@@ -114,32 +114,29 @@ func (o *Outlet) Cancel(id uint64) {
 	}
 }
 
-// EndAll ends every subscription, and discards the pushes that TakePushes has not returned.
-func (o *Outlet) EndAll() { o.endAll(false) }
-
-// Close is EndAll for these and all later subscriptions, without telling the client. It may be called more than once.
+// Close ends these and all later subscriptions, without telling the client. It may be called more than once.
 func (o *Outlet) Close() {
-	o.endAll(true)
+	o.hub.mutex.Lock()
+	o.isClosed = true
+	o.hub.mutex.Unlock()
+	o.endSubscriptions(o.listSubscriptions(), false)
 	o.ReleasePushes(o.TakePushes())
 }
 
-func (o *Outlet) endAll(closes bool) {
+func (o *Outlet) listSubscriptions() []*Subscription {
 	o.hub.mutex.Lock()
 	defer o.hub.mutex.Unlock()
-	o.isClosed = o.isClosed || closes
-	subscriptions := slices.Collect(maps.Values(o.subscriptions))
-	o.hub.mutex.Unlock()
+	return slices.Collect(maps.Values(o.subscriptions))
+}
+
+func (o *Outlet) endSubscriptions(subscriptions []*Subscription, informsClient bool) {
 	slices.SortFunc(subscriptions, func(a, b *Subscription) int { return cmp.Compare(a.id, b.id) })
 	o.hub.mutex.Lock()
+	defer o.hub.mutex.Unlock()
 	for index, s := range subscriptions {
-		if s.endLocked(!closes); index%stepLength == stepLength-1 {
+		if s.endLocked(informsClient); index%stepLength == stepLength-1 {
 			o.hub.yieldLocked()
 		}
-	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.unsent != nil {
-		o.DiscardPushes(o.unsent)
 	}
 }
 
@@ -151,18 +148,13 @@ func (o *Outlet) TakePushes() (pushes *Pushes) {
 	return pushes
 }
 
-// DiscardPushes keeps only the EndedIDs of pushes.
-func (o *Outlet) DiscardPushes(pushes *Pushes) {
-	o.hub.unsentSize.Add(-int64(len(pushes.Encoded)))
-	pushes.Encoded, pushes.lastSerial = pushes.Encoded[:0], 0
-}
-
 // ReleasePushes ignores nil.
 func (o *Outlet) ReleasePushes(pushes *Pushes) {
 	if pushes == nil {
 		return
 	}
-	o.DiscardPushes(pushes)
+	o.hub.unsentSize.Add(-int64(len(pushes.Encoded)))
+	pushes.Encoded, pushes.lastSerial = pushes.Encoded[:0], 0
 	if pushes.EndedIDs = nil; cap(pushes.Encoded) <= maxPooledSize {
 		pushesPool.Put(pushes)
 	}

@@ -19,7 +19,7 @@ type Service struct {
 	node              *replica.Node
 	metrics           metrics
 	maintainerOptions compaction.Options
-	manifestKeys      manifestKeys
+	publications      lastPublications
 
 	uploadMemory, uploadSlots               *sched.Semaphore
 	uploadWeight                            atomic.Int64

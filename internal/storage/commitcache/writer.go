@@ -52,7 +52,11 @@ type Writer struct {
 
 // NewWriter returns a Writer that works at the rate of pacing.CacheFill. The caller must close it.
 func (c *Cache) NewWriter(ctx context.Context) *Writer {
-	pacer := c.options.Scheduler.NewPacer(ctx, pacing.CacheFill)
+	return c.NewWriterWithPacer(ctx, c.options.Scheduler.NewPacer(ctx, pacing.CacheFill))
+}
+
+// NewWriterWithPacer is NewWriter at the rate of pacer.
+func (c *Cache) NewWriterWithPacer(ctx context.Context, pacer *pacing.Pacer) *Writer {
 	w := &Writer{cache: c, ctx: ctx, pacer: pacer, buffer: c.batchBuffers.Acquire()}
 	w.records, w.startTime = w.buffer.Data[:0], c.options.Runtime.Elapsed()
 	_, w.err = c.loaded.Wait(ctx, sched.NoTimeout)
@@ -174,7 +178,7 @@ func (w *Writer) writeRecords(target *file, recordsOffset int64) error {
 	var writtenSize int64
 	writeUntil := func(end int64) error {
 		blocks := w.records[writtenSize:end]
-		err := target.writeBlocks(blocks, recordsOffset+writtenSize, w.pacer)
+		err := w.cache.writeBlocks(target, blocks, recordsOffset+writtenSize, w.pacer)
 		clear(blocks)
 		writtenSize = end
 		return err
@@ -199,7 +203,7 @@ func (c *Cache) writeHeader(target *file, header batchHeader, directory []byte) 
 	header.nodeID, header.position = c.options.NodeID, target.getPosition(offset)
 	header.oldestTime = runtime.Now().Add(target.oldestWriteAt - runtime.Elapsed()).UnixMicro()
 	target.writeOffset += header.getBatchSize()
-	return target.writeBlocks(encodeHeader(header, directory), offset, nil)
+	return c.writeBlocks(target, encodeHeader(header, directory), offset, nil)
 }
 
 func (c *Cache) indexBatch(directory []byte, recordsPosition uint64, pacer *pacing.Pacer) {

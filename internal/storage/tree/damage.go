@@ -61,16 +61,12 @@ func (l *suspectList) hasSuspect(isSelected func(string) bool) bool {
 }
 
 // HasSuspects reports whether a tree of hashRange may have suspect sessions or index keys.
-func (s *IndexStore) HasSuspects(hashRange keyspace.Range) bool {
+func (s *IndexStore) HasSuspects(hashRange keyspace.SessionRange) bool {
 	isKeyInRange := func(key string) bool {
 		id, _, _ := format.ParseObjectKey(key)
-		return id.Range.OverlapsRange(hashRange)
+		return id.Range.OverlapsRange(hashRange.Range)
 	}
-	return s.suspectSessions.hasSuspect(selectSessions(hashRange)) || s.suspectIndexKeys.hasSuspect(isKeyInRange)
-}
-
-func selectSessions(hashRange keyspace.Range) func(sessionID string) bool {
-	return func(sessionID string) bool { return hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) }
+	return s.suspectSessions.hasSuspect(hashRange.ContainsID) || s.suspectIndexKeys.hasSuspect(isKeyInRange)
 }
 
 // ReportSuspectSession asks the scrubber to check a session that a read found damaged.
@@ -81,7 +77,7 @@ func (s *IndexStore) ReportSuspectIndexKey(key string) { s.suspectIndexKeys.addS
 
 // TakeSuspectSessions removes and returns the reported sessions in the tree's range.
 func (t *Tree) TakeSuspectSessions() []string {
-	return t.store.suspectSessions.takeSuspects(selectSessions(keyspace.GetRange(t.manifest)))
+	return t.store.suspectSessions.takeSuspects(keyspace.GetSessionRange(t.manifest).ContainsID)
 }
 
 // TakeSuspectIndexKeys removes and returns the parts of the tree's index files that a replica could

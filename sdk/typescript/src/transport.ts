@@ -21,6 +21,8 @@ export interface Transport {
   subscribe(operation: pb.Operation, key: string, options: RequestOptions): Subscription;
   list(options: ListOptions): Promise<SessionList>;
   flush(sessionId: string | undefined, options: RequestOptions): Promise<void>;
-  /** Fails the incomplete requests. */
+  /** Returns a transport for the calls of `token`, which shares the connections and ends with this one. */
+  withToken(token: string): Transport;
+  /** Fails the incomplete requests. It does nothing for a result of `withToken`. */
   close(): void;
 }

@@ -48,6 +48,7 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     leaderAddress: "b:2",
     isSenderLeading: integer > 0,
     fallbackAddresses: ["c:3"],
+    hasRoutingKeys: true,
   };
   const code = generated.ErrorCode.ERROR_CODE_NOT_LEADER;
   const error = {
@@ -111,15 +112,22 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
         lastHash,
         lastScannedId: "é",
         nextVersion: version,
+        hasRoutingKeys: true,
       },
     },
-    { flushPartition: { lastHash } },
+    { flushPartition: { lastHash } as generated.FlushPartitionResponse },
     { error },
   ];
   const responses = results.map(
     (result) => ({ id: version, isSubscribed: true, withholdsCredit: true, ...result }) as generated.Response,
   );
-  const routes = { routes: [route], hasGateways: integer > 0, clusterId: firstHash, originId: lastHash };
+  const routes = {
+    routes: [route],
+    hasGateways: integer > 0,
+    clusterId: firstHash,
+    originId: lastHash,
+    acceptsRequestTokens: true,
+  };
   return { responses, error, routes, announcedRoutes: [route], pushes: [], endedIds: [version, 1n] };
 }
 
@@ -134,6 +142,7 @@ test("encodes a Hello", () => {
     gatewaySeed: 2 ** 32 - 1,
     tokenName: "",
     address: "node-1:7400",
+    supportsRoutingKeys: true,
     clusterId: lastHash,
   };
   const frame = encodeHello(hello.token, true, hello.gatewaySeed, hello.clusterId, hello.address);
@@ -155,7 +164,7 @@ test.each(integers)("encodes every operation with integers from %i", (id) => {
     { read: { sessionId: "b", ...range, waitMs: 60_000, sizeLimit: 65_536 } },
     { stat: { sessionId: "c" } },
     { listPartition: { firstHash, prefix: "d", afterSessionId: "e", limit: 10_000, acceptsShortPage: true } },
-    { flushPartition: { firstHash } },
+    { flushPartition: { firstHash, sessionId: "{é}" } },
   ];
   const precedingCommitIds = ["f", "é"];
   expect(

@@ -48,3 +48,32 @@
     - require_token: right
     - run: {error: unauthenticated}
     - expect_traffic: {nodes: []}
+
+# The key "a" belongs to the third of three partitions, and the plain hashes of these sessions to all three.
+- name: the first requests of a routing key go to its partition
+  is_cold: true
+  steps:
+    - set_partition_count: 3
+    - run: {session: "{a}#", count: 8}
+    - expect_traffic: {nodes: [2, 2, 2, 2, 2, 2, 2, 2]}
+
+- name: braces have no meaning without routing keys, and a redirect reveals the switch
+  is_cold: true
+  ignores_watches: true
+  steps:
+    - set_routing_keys: false
+    - set_partition_count: 3
+    - run: {session: "{a}#", count: 50}
+    - expect_traffic: {attempt_count: [50, 50]}
+    - set_routing_keys: true
+    - run: {session: "{a}new#", count: 50}
+    - expect_traffic: {attempt_count: [51, 100]}
+    - run: {session: "{a}#", count: 8}
+    - expect_traffic: {nodes: [2, 2, 2, 2, 2, 2, 2, 2]}
+
+- name: a restore can turn routing keys off
+  steps:
+    - set_partition_count: 3
+    - set_routing_keys: false
+    - restore_cluster: true
+    - run: {session: "{a}#", count: 50}

@@ -16,6 +16,7 @@ from ._errors import (
     OutcomeUnknownError,
     PermissionDeniedError,
     QCommitError,
+    QuotaExceededError,
     SequenceGapError,
     SessionClosedError,
     StoreUnavailableError,
@@ -25,6 +26,7 @@ from ._errors import (
     VersionConflictError,
     WriterFencedError,
 )
+from ._policies import Policy, Usage
 from ._results import (
     ChangePage,
     CommitResult,
@@ -35,6 +37,7 @@ from ._results import (
     SessionStat,
     SessionSummary,
 )
+from ._tokens import IssuedToken, TokenSummary
 from ._writer import AsyncWriter
 
 __all__ = [
@@ -50,11 +53,14 @@ __all__ = [
     "HistoryChangedError",
     "IncompleteDeleteError",
     "InvalidArgumentError",
+    "IssuedToken",
     "ListPage",
     "NotFoundError",
     "OutcomeUnknownError",
     "PermissionDeniedError",
+    "Policy",
     "QCommitError",
+    "QuotaExceededError",
     "ReadPage",
     "SequenceGapError",
     "SessionChange",
@@ -63,9 +69,11 @@ __all__ = [
     "SessionSummary",
     "StoreUnavailableError",
     "TLSConfig",
+    "TokenSummary",
     "TooLargeError",
     "UnauthenticatedError",
     "UnavailableError",
+    "Usage",
     "VersionConflictError",
     "Writer",
     "WriterFencedError",

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from ._call import OVERDUE_DELAY, get_backoff
+from ._keyspace import Hashes
 from ._router import Partition, Router
 from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
@@ -24,10 +25,10 @@ class Failover:
         self._pool = pool
         self._resume_queues = resume_queues
 
-    def report_failure(self, session_hash: int, address: str, error: pb.Error) -> None:
-        """Record that `address` failed to serve the partition of `session_hash`."""
+    def report_failure(self, hashes: Hashes, address: str, error: pb.Error) -> None:
+        """Record that `address` failed to serve the partition of `hashes`."""
         self._router.apply_routes([error.route])
-        partition = self._router.find_partition(session_hash)
+        partition = self._router.find_partition(hashes)
         if partition.leader != address:
             return
         partition.leader, partition.is_leader_guessed, partition.last_error = error.route.leader_address, True, error

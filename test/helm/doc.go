@@ -1,0 +1,2 @@
+// Package helm tests the Helm chart against a real Kubernetes control plane. scripts/test-chart runs it.
+package helm
