@@ -42,7 +42,7 @@ race:
 	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 \
 		-parallel $$((($$(nproc) + 2) / 3)) ./test/e2e
 
-# The scripts of docs/known-issues.md, which are expected to fail.
+# The scripts of the README's known issues, which are expected to fail.
 known-bugs: build build-test
 	test/knownbugs/run
 

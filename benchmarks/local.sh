@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
 # Runs one benchmark on a new cluster of 3 nodes with 4 pinned cores each, and prints its JSON report.
 # Arguments go to "qcommit bench", for example: benchmarks/local.sh --workload append --rate 300000
-# SECURE=1 turns on TLS and tokens. CLUSTER_SIZE sets the node count. LOAD is a command that replaces "qcommit bench".
+# SECURE=1 turns on TLS and tokens. LOAD is a command that replaces "qcommit bench".
 set -euo pipefail
 qcommit=${QCOMMIT:-bin/qcommit}
 directory=$(mktemp -d)
 export AWS_ACCESS_KEY_ID=fake AWS_SECRET_ACCESS_KEY=fake AWS_EC2_METADATA_DISABLED=true
 
-dev_flags=(--nodes "${CLUSTER_SIZE:-3}") scheme=http
+dev_flags=() scheme=http
 if [[ ${SECURE:-0} == 1 ]]; then
-  dev_flags+=(--secure) scheme=https
+  dev_flags=(--secure) scheme=https
   export QCOMMIT_TLS_CA=$directory/credentials/ca.crt QCOMMIT_TOKEN_FILE=$directory/credentials/admin.token
 fi
 if [[ -n ${STORE_FLAGS:-} ]]; then dev_flags+=(--store-flags "$STORE_FLAGS"); fi

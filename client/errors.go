@@ -21,7 +21,6 @@ var (
 	ErrVersionConflict  error = router.CodeError(pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT)
 	ErrCommitIDReused   error = router.CodeError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED)
 	ErrBufferFull       error = router.CodeError(pb.ErrorCode_ERROR_CODE_BUFFER_FULL)
-	ErrQuotaExceeded    error = router.CodeError(pb.ErrorCode_ERROR_CODE_QUOTA_EXCEEDED)
 	ErrUnavailable      error = router.CodeError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
 	ErrStoreUnavailable error = router.CodeError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE)
 	ErrOutcomeUnknown   error = router.CodeError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)

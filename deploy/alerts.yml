@@ -39,7 +39,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The log of {{ $labels.instance }} disagrees with the bucket, or a manifest was deleted."
-          action: "Run qcommit status, and see Old disks and Old bucket in docs/disaster-recovery.md."
+          action: "Run qcommit status, and see Old disks and Old bucket in the runbook."
       - alert: QcommitControllerWithoutLeader
         expr: max by (job) (qcommit_controller_is_leader) == 0
         for: 2m
@@ -139,7 +139,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Compaction, deletion or the scrub fails in {{ $value }} partitions of {{ $labels.instance }}."
-          action: "Read the error in qcommit status, and test the permissions with qcommit check-store."
+          action: "See Failing background work in the runbook."
       - alert: QcommitNoCapacityForFailure
         expr: avg_over_time(qcommit_controller_utilization_after_loss[5m]) > 1
         for: 10m

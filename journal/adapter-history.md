@@ -46,34 +46,3 @@ store with an append every 100 ms, and in the Agents SDK session with back-to-ba
 its parts unconditionally and then a small conditional reference. An Agents SDK append checks its parts afterwards.
 Both then completed within 18 of the other worker's appends. The exception is the Claude store against back-to-back
 appends, where even the small compare-and-swap lost all its 100 attempts.
-
-## The resulting rules for LangGraph
-
-If a checkpoint follows one with a greater ID, it has the additional field `qcommit_follows`, which gives its copy the same order.
-In Python, channel versions have the 32 digits of LangGraph's own savers, so a thread also continues after a copy to one of those.
-
-Overlapping runs have one exception, because LangGraph stores a stopped run's checkpoints in the background. A checkpoint
-precedes the latest one if it was created before it, unless the latest one's run had stored a checkpoint before its own run
-started. Between processes, a creation time is the commit time less the checkpoint's age, so workers' clocks need not agree.
-It is late by the request's transit time. In TypeScript, an aborted run's checkpoints need no such comparison.
-
-`prune` rewrites what it keeps, and can run during a run. The rest is erased. It keeps, with their pending writes:
-
-- The latest checkpoint of each namespace.
-- For a subgraph with `checkpointer=True` that is running or interrupted, the checkpoints directly before and after the
-  start of that call. A run that names the latest `checkpoint_id` starts the subgraph there.
-- The ancestors of these, back to the last snapshot of each delta channel. An ancestor that then lacks the history of
-  another delta channel counts as pruned. Only a `list` without a `checkpoint_ns` returns it, because a copy needs it.
-
-A write outside a run, such as `update_state` or a direct `put`, can wait for a missing checkpoint before it fails:
-until the thread has had no new checkpoint for about 5 s in Python, or 1.5 s in TypeScript.
-
-A worker with SDK 0.1.0 that ran through a restore could store checkpoints that refer to lost data. Such a thread opens
-at its last complete checkpoint. `list` omits the incomplete ones, and `prune` removes them.
-
-The TypeScript tests include `@langchain/langgraph-checkpoint-validation`, with its tests of delta channels. The Python
-saver passes the 77 tests of `langgraph-checkpoint-conformance` for the required methods, `prune` and delta channels.
-That suite is not on conda-forge, so `check.sh` does not run it, and compares graphs with `InMemorySaver` instead. The
-optional `copy_thread`, `delete_for_runs` and transcript methods are not implemented.
-
-The Claude store passes the 14 conformance tests in that SDK's repository, which `check.sh` does not run because they are not in a package.

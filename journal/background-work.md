@@ -104,25 +104,3 @@ Profiles of `fleet` on 3 nodes of 4 cores and tmpfs, in us per commit over all n
 - Wrong guess: that checksums, signing and HTTP matter. An upload is almost only the kernel's copy to the socket.
 - Reads are now the largest item. The tail of a slow session has one extent per flush, each with a search of 3 us in that run's index and a read of the disk cache. That read takes 7 us on tmpfs,
   and 28 us of CPU with direct I/O on the virtual disk. Not tried: taking all older extents from the cache's own index, without searching their runs.
-
-## The rates in release 0.5.0
-
-The scheduler's budget is 4 times the *inflow*, which is the rate at which the node's leaders accept data, and at least 48 MiB/s. Each class of work
-always gets its guaranteed rate. Beyond that it gets what the classes above it leave unused.
-
-| Class | Guaranteed | At most |
-| --- | --- | --- |
-| Flushes that are behind | The whole budget | The whole budget |
-| Other flushes | The inflow of their partitions | |
-| Catch-up and rebuilds | Twice the rate at which the log grows, and enough to catch up in 20 s | That, or 4 MiB/s per node |
-| Merges | 4 times the partition's flush rate, and 8 MiB/s. A merge for an erasure does not wait for late flushes. | That, or 24 MiB/s for each of two jobs |
-| Warming of the disk cache | A third of the maximum | 24 MiB/s per node |
-| The scrub's read-back and inspections | A third of the maximum | 32 MiB/s per node |
-| The scrub's passes | A third of the maximum | 4 MiB/s per node |
-| Copies to the disk cache | Twice the inflow of all replicas, and 48 MiB/s | The same; none by followers while the disk is slower than that |
-
-Within a job, work is spread in steps of 64 KiB. A flush spreads its encoding and uploads over most of the time
-in which its memtable filled, and at most 4 s. It runs at full speed when the buffer is a quarter full, or a caller waits for it.
-
-A node is *congested* when replication has taken twice its recent mean for 0.5 s, as after a failover at peak load. Its followers then copy nothing to
-its disk cache until 12 s later, and download the missed commits afterwards.

@@ -70,57 +70,3 @@ skipped objects that should have been erased. Repeated runs found that both halv
 - Original times in `restore-sessions`. The commit request would need a time, and retention a rule for it.
 - Protection against a prune's DELETE that takes effect very late, after a later backup has adopted that object of an interrupted
   one. The next backup's listing finds the gap.
-
-## Damage and refusals in release 0.5.0
-
-Each backup reads every new index file in both stores, and every new extent from the target. It finds missing and truncated objects
-of the previous backup by a listing, which takes one call per 1,000 objects and 144 bytes of object tables for each. It also reads the older
-index files in turn, in both stores: 256 MiB of them, plus 1/64 of the cluster's growth. `--verify-all` reads everything, also of
-the earlier backups.
-
-| Missing or corrupt | Result | JSON field | Exit status |
-| --- | --- | --- | --- |
-| In the target only, including `repository.json` | Written again | `repaired_keys` | 0 |
-| In the target, and the source no longer uses it | The new backup is complete, but an earlier one is not | `other_problems` | 1 |
-| An index file, in the source only | The backup is complete. The cluster's scrub repairs the source. | `other_problems` | 1 |
-| In both, or before its first copy | The backup is stored with the intact extents of both copies. Later backups try that object again. | `problems` | 1 |
-| A manifest that has a current copy under `latest/` | The backup is complete. | `other_problems` | 1 |
-| Any other newest manifest | The backup is stored with the partition's newest readable state in the source or in the previous backup. If neither has one, the backup omits that partition, and its restore needs `--allow-missing-data`. | `outdated_partitions` | 1 |
-
-`prune` keeps the newest backup, and those that `--keep-last COUNT` or `--keep-within DURATION` selects. It deletes the others, and
-every object that no kept backup needs. Objects that were stored since the start of the last completed backup, such as those of a worker,
-an unfinished backup or a deleted newest one, stay until a later backup completes.
-A backup is older than `DURATION` only if the machines' clocks and the store's times of the
-PUTs both say so. `--dry-run` only reports, and assumes that the local clock agrees with the store's.
-
-| Damage | `prune` exits with status 1, and |
-| --- | --- |
-| The record of a kept backup is missing or corrupt, or there is no record | Deletes nothing |
-| In a target of release 0.2, the last backup before the catalog has lost its record, and none follows | Keeps its objects, until a backup follows |
-| The object table of a kept backup is unreadable | Keeps the data objects of that partition |
-| The newest backup has lost messages that an older one may have | Keeps and names the older one, until the object is repaired or those sessions are deleted |
-| An older backup has a newer state of a partition, because the source has lost its manifest | Keeps and names the older one, until a backup has that state or follows a restore |
-| The only copy of a quarantined extent has both live and trimmed messages | Keeps that extent |
-
-Release 0.2 wrote no catalog, so the only trace of its lost record is an index file that no recorded backup copied. An
-unfinished copy and `backup delete` leave such files too. `prune` counts those from before the catalog as a backup with the time of their PUT.
-While the flags select it, it keeps the objects that were stored between the adjacent records, and the backup before them, and reports that
-(`unrecorded_backups`). A lost backup is undetectable if it copied nothing, or only files of a backup that followed within 2 s.
-
-| Mistake | Message |
-| --- | --- |
-| `--store` and `--to` are swapped | `the source holds no qcommit cluster` |
-| `--to` holds a cluster or other files, or for a restore anything | `the target is not empty` |
-| `--to` belongs to another cluster. Every `init --restore` creates one, also in the same bucket. If it has replaced the backed-up cluster, pass `--confirm-source` once, and never in a scheduled command. Give a clone another `--to`. | `the target holds backups of another cluster` |
-| `delete --all` was interrupted, or one of its requests failed and may still take effect. Use another `--to`. | `can still delete objects here` |
-| A restore cannot write its lease to `--from`. Use other credentials, or suspend prunes and pass `--without-lease`. | `--from refuses the lease` |
-| A prune runs beside a backup, a restore or another prune | `a backup is running`, `a restore is running`, `a prune is running` |
-
-Backups, restores, prunes and deletes hold a lease. That of a killed process expires after 20 minutes by the store's clock; that of a backup
-or a restore delays only prunes and deletes. `export`, `verify` and a restore with `--without-lease` hold none, and fail if their
-backup is pruned meanwhile.
-
-Transfers and checks share a budget of 256 MiB. Beyond that, memory grows by 16 bytes per object of the four partitions in progress,
-and by the object tables of the runs being checked. A prune holds up to 1 GiB of keys, and reads each kept object table once per petabyte.
-A backup must copy faster than the cluster writes: it gives up after compaction
-has overtaken it 100 times in one partition.

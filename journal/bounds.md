@@ -55,44 +55,3 @@ It was false. With a deadline of 40 s and a split every 7 s, the simulation foun
 status reported 40.9 s. A partition's record of an ancestor ends a quarter of the deadline after it is clean, and each split before
 that passed the old time on. The first fix replaced it with the oldest removal that any node reported, and still failed 1 of 15 seeds:
 nodes report a removal for another quarter after it has left the bucket. The halves now get the parent's own oldest pending removal.
-
-## All bounds
-
-These are the bounds of release 0.5.0, besides those of [the manual](../docs/overload.md#internal-bounds).
-
-| What | Bound | At the bound |
-| --- | --- | --- |
-| Keys in the edit of a merge | 16,384 unused objects (1.2 MB), and those that it copies or has quarantined | The other unused objects stay in the run for the next job |
-| Keys in the edit of a search for orphans | 4,096 | The next search starts within 5 minutes |
-| Deduplication sections in an edit | 4,096 expired, or 32 copied | The next edit continues |
-| Frame to a peer | 1 MiB of entries and snapshots, and one more Raft message | The frame is sent |
-| Index pages and cached commits for another replica | About 256 KiB per response, or one larger commit, and 16 responses at once | The request is repeated |
-| Submissions to an event loop, and their results | The requests that the pipeline has admitted | Requests wait in the fair queue, and then in their sockets |
-| Route watches of a stream | 1,024 | Further ones are ignored |
-| Unsent pushes | 4 MiB per connection; 16 KiB beyond 64 MiB in all | The subscription ends, and its client reads |
-| Damage in a partition's report | 20 session IDs and 20 keys | The rest is only counted |
-| Error of a flush or of background work in a report | 2,000 characters | It is cut |
-| The table of tokens and policies (`qcommit_tenant_table_bytes`) | 128 MiB | Changes that enlarge it are refused |
-| Changes of that table in the controller's log and snapshot | One batch of about 128 KiB | Further changes wait for the next batch |
-
-| Job | Bound |
-| --- | --- |
-| Flush | One memtable; three at once per partition |
-| Merge, erasure, or rewrite after a split | One run, or runs that are together less than twice full: 8 million sessions, 524,288 objects or 2 GiB of index |
-| Data that it copies | 4,096 objects, of which 1,024 for an erasure or for their space, and 16,384 segments. Damaged objects are tried besides. |
-| Collection | The delete list |
-| Search for orphans, and the scrub's listing | A million keys in memory |
-| Page of `list` by recency | 100,000 live sessions, divided among the prefix's partitions, and 8 standard deviations more in each; or 100,000 with routing keys in each. Deleted ones are passed until their erasure. A partition holds two pages and the unflushed IDs of the prefix. |
-| Page of `list` | 32,768 deleted sessions in each of the memtables, the backlog and the index, divided among the partitions. No bound for SDKs of release 0.2. |
-| Task of a backup or restore | 256 MiB, or 32 times the index of its run |
-| Step of the scrub | Ends with the session or index part that reaches 16 MiB, 256 objects or 16,384 sessions |
-| Inspection of damage | 8,192 objects besides the quarantined ones |
-| Step of the retention scan | 25,600 sessions and 256 deletes |
-| Page of a count of usage | 131,072 sessions, and the unflushed ones of its prefixes |
-
-Four things still follow the stored data:
-
-- The duration, but not the memory, of a listing and of an inspection grows with the partition.
-- `verify`, and the search for lost manifests, hold the ID of each affected session.
-- A job holds all extents of one session at a time.
-- No job divides a run. A run that an earlier release made larger than twice full is rewritten as a whole, in about 280 bytes of memory per object.

@@ -90,50 +90,3 @@ description of its run, which only the log and the manifest have.
 `recover --from-bucket --allow-missing-data` refused a lost manifest, because its preliminary check did not pass the flag on. Passing it on
 was not enough: the command then raced with the leader's republication, and with a slow store it restored an empty partition whose
 manifest three nodes had held. It now waits until the bucket has each leader's published version.
-
-## The scrub and the quarantine in release 0.5.0
-
-| Check | When | Finds |
-| --- | --- | --- |
-| Listing | When a node first leads the partition, then every 5 minutes per 10,000 objects, and at least every 8 hours | Missing and truncated objects |
-| Read-back of the data objects that are new since the last one | Every hour. A node that has not led the partition for 8 hours starts with the newest 32 GiB. | Wrong checksums |
-| Pass over the manifest, the index files and all live extents | A minute after a node first leads the partition. The pause between passes is 100 times a pass, from 5 minutes to 7 days, and at least a minute per object up to an hour. | Wrong checksums |
-| A read or an index download fails | At once | Any damage |
-
-All listings and passes of a node share 4 MiB/s and 16 calls per second, so a node checks at most 360 GB of old data a day,
-and lists 130 TB in 8 minutes. The read-back has 32 MiB/s. `qcommit verify` checks at full speed. A pass holds 16 MiB at a time, and continues where the node left it in an earlier leadership. After a
-restart it begins at a random session. The scrub writes only to repair, and its pass pauses while flushes are late.
-
-The scrub starts such a merge for every corrupt object and for the first 20 missing ones. The manifest then names them,
-so a new leader reports the damage from its first moment.
-
-A corrupt object stays in the bucket until an erasure or a split requires its deletion. Before that:
-
-1. The leader must have seen it corrupt for a sixteenth of the erase deadline.
-2. It stores a copy with zeros outside the damaged extents, which the manifest names as `copy_key`. The copy omits an extent
-   that also holds removed messages.
-3. It reads the copy back, so a store that corrupts all responses causes no deletion.
-
-An object for which the store keeps answering 500 or 403, while it serves others, is quarantined and reported too. Its reads fail with `store_unavailable`.
-It may be intact, so it stays while it has a live message, and an erasure that may concern it is overdue.
-
-If other partitions share the object, they copy their parts. They read each other's manifests 16 times per erase deadline for that.
-
-## Lost manifests in release 0.5.0
-
-Readers look for index files that the newest manifest does not use, and that have a session with a version above its
-`last_version`, and for a copy under `latest/` with such a version. That takes no PUT, and per partition one GET, at most about ten LISTs and one per Raft term. `verify`, `export` and `backup` give a running
-cluster 30 s to publish such a file, counted from the end of any store outage and from the partition's last publication.
-
-| Command | Result | Exit status |
-| --- | --- | --- |
-| `verify` | Names the partition (`problems`) and each session whose last commits or whose delete are missing (`outdated_session_ids`) | 1 |
-| `export` | Exports the older state, and names those of the sessions that it selects | 1 |
-| `backup` | Stores the older state, and names the partition. It does the same if the previous backup has a newer state than the source. | 1 |
-| `verify` or `export` of such a backup, with any `--prefix` or `--shard` | Names the partition. The export has the older state. | 1 |
-| `backup restore` of it | Names the partition, and changes nothing without `--allow-missing-data` | 1 |
-| `backup restore-sessions` of it | Restores the older state, and names the partition | 1 |
-| Any restore, if each such flush has a trailer and all of its objects, and they continue the manifest's range and versions without a gap | Restores those flushes too | 0 |
-| Any restore, if the copy has such a version and names a missing object | Changes nothing without `--allow-missing-data`. With it, restores the copy if its index files are intact. | 1 |
-| `init --restore` otherwise | Changes nothing | 1 |
-| The same with `--discard-unpublished` or `--allow-missing-data`; `recover --from-bucket` | Restores the older state, with a warning for each partition and up to 500 of the sessions. The new cluster deletes the newer objects. | 0 |

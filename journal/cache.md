@@ -122,7 +122,7 @@ At 40,000 commits/s, 600,000 live sessions caused 2,575 GETs/s, because the inde
 - The index now takes up to half of the memory that the node's other allowances leave. On the Go heap it would have taken the room of garbage and multiplied the collections, so its
   slabs are mapped, and a chained table with linear hashing replaces the Go map.
 - Leaders always fill. Copying a commit costs about 3 us, and a GET over 100. Only followers yield to a high inflow or a congestion, which removes two thirds of the writes. A
-  failover at such a load still starts with a cold cache. The next section replaces that threshold.
+  failover at such a load still starts with a cold cache. The threshold stays a constant: no measurement of the disk was tried.
 - Merges and the verification of their outputs then made all GETs: 225/s at 100,000 commits/s. A merge needs one per input run and batch, so it takes batches of 64 MiB if memory is spare,
   and both fetch up to 8 MiB at once instead of 2.
 
@@ -133,79 +133,3 @@ At 40,000 commits/s, 600,000 live sessions caused 2,575 GETs/s, because the inde
 | 40,000 | 21 | 0 |
 | 100,000, before the larger batches | 225 | 2 |
 | 100,000 | 75, without a verification in the window, which adds about 15 | 1 |
-
-## Followers copy as far as the disk allows
-
-The limit of 150 MiB/s was too high for a cloud disk of 125 MB/s, and too low for a local one. The cache now times its writes of 128 KiB. Followers
-copy while that rate is at least twice the node's inflow, because the WAL writes as much again. No disk with a throughput cap was tested.
-
-`fleet` on 3 nodes of 4 cores and a quiet machine, over loopback. Times are in ms. The runs end before most merges, which add up to 75 GETs/s (above).
-The generator's send delay had a p99 of 1.4 to 2.4 ms, and 7.5 in the third row, so no run meets the limit of 1 ms.
-
-| Limit | Commits/s | Sessions | Disk, duration | GETs/s | Tail read p99 | Commit p50, p99 | CPU per commit, us | Not copied, MB/s | Steal, cores |
-| --- | --: | --: | --- | --: | --: | --- | --: | --: | --: |
-| Measured | 40,000 | 600,000 | Real, 40 s | 7 | 5.7 | 2.5, 6.3 | 153 | 0 | 0.09 |
-| Measured | 40,000 | 2 million | Real, 40 s | 7 | 5.9 | 2.4, 6.5 | 151 | 0 | 0.06 |
-| Constant | 100,000 | 600,000 | tmpfs, 25 s | 2,350 | 5,177 | 1,057, 5,210 | 119 | 395 | 0.74 |
-| Constant | 100,000 | 600,000 | tmpfs, 25 s | 15 | 25 | 3.0, 24 | 85 | 330 | 0.04 |
-| Measured | 100,000 | 600,000 | tmpfs, 25 s | 15 | 24 | 3.5, 24 | 88 | 0 | 0.10 |
-| Measured | 100,000 | 600,000 | tmpfs, 25 s | 15 | 20 | 3.4, 20 | 88 | 0 | 0.06 |
-| Constant | 100,000 | 2 million | tmpfs, 135 s | 5,591 | Did not finish | | 246 | 249 | 1.01 |
-
-The followers' copies cost 3 us per commit. At 100,000 commits/s the reads miss 10 ms as the commits do, and not because of the cache. A node had at most 3 GB resident.
-
-**A saturated cluster still lost its cache.** With 3 cores per node, 100,000 commits/s to 2 million sessions caused 2,400 to 3,600 GETs/s. The wrong guess was that the
-leaders' own copies time out. Running those at full speed after 5 s, ahead of the followers', gave 3,286 GETs/s against 3,592, and was dropped. In the one run with a count, four
-leaderships moved among six partitions, to followers that congestion had kept from copying. The previous leader has those commits, but a read asks it only after 200 ms. Asking it first while a
-replica has gaps was not built.
-
-## Copies and warming in release 0.5.0
-
-The copy of a memtable starts at its seal, and is paced by the scheduler. Until then a follower
-keeps the entries in memory, up to 4/7 of `--memory-cache` in addition to that cache, and reads only the rest from the WAL. A copy that has not ended 5 s after
-the flush is abandoned. `qcommit_cache_disk_discarded_bytes_total` counts the memtables that were not copied.
-
-A replica cannot copy what was flushed before it came to the node or while it was down, and after missing a truncation it drops the
-session's earlier messages. It also skips a drained backlog except for the last 256 MiB. A follower skips everything while
-the measured write rate of the disk is less than twice the node's inflow, and while the node is
-congested.
-
-The replica downloads what it lacks of the sessions that were written in the last 15 minutes: up to the newest 16 MiB of
-each, and up to half of its share of the cache. A node does so at 8 to 24 MiB/s, while its flushes are on time and the replica would copy.
-`qcommit_cache_warming_replicas` is 0 when it has finished, and `qcommit_cache_warming_bytes_total` counts the downloads.
-
-## A saturated node keeps its cache
-
-The moved leaderships were only half of the cause, which is why each half's fix had shown no gain by itself. A log line per copy showed the other half.
-
-- **The copies were slower than the inflow.** Their rate is nominally twice the inflow, but a commit is charged about 1.5 times its size, a pacer makes up only 4 ms of a delay, and it
-  nearly stops in a burst. On a saturated node a memtable of 64 MiB took 0.6 to 1.7 s, and a new one arrived every 0.5 s. Without pacing it takes 0.2 s. All of a node's copies now run at full speed
-  while any release has waited for half of its timeout. At 30,000 commits/s none of 111 copies ended in that state.
-- **Congested followers skipped their copies,** and the balancer moves leaderships just then. That saved 3 us per commit. But the tail of one of 2 million sessions spans minutes, so a gap of
-  seconds causes a thousand GETs/s for that long, and those prolong the congestion. Congestion now postpones only the warming.
-
-These are single runs of `fleet` at 100,000 commits/s with 2 million sessions, on 3 nodes of 4 cores and tmpfs. The machine was busy, and so the nodes were saturated.
-
-| Copies | Congested followers | Seconds | Elections | Not copied, highest MB/s | Highest GETs/s | Failed requests |
-| --- | --- | --: | --: | --: | --: | --: |
-| Paced | Skip (before) | 70 | 27 | 457 | 5,712 | 1,102,555 |
-| Paced | Copy | 35 | 10 | 337 | 2,638 | 637,152 |
-| Full speed when overdue | Skip | 45 | 5 | 119 | 1,767 | 0 |
-| Never paced | Copy | 30 | 9 | 0 | 20 | 17,872 |
-| The same, without a yield after each 64 KiB | Copy | 30 | 8 | 0 | 18 | 12,587 |
-| **Full speed when overdue** | **Copy** | The first 50 of 75 | 7 | **0** | **46** | Not separated |
-
-The yields were a wrong guess: they cost nothing. In both runs of the last variant, the tmpfs became too slow for the followers' copies after about 55 s and 35 GB, probably at the first pages that the
-VM had never written. Followers then skipped as designed, and the next ten elections caused 3,195 GETs/s. **A disk that cannot write twice the node's inflow remains a limit.**
-
-These are single runs of `b8981ebf` on an otherwise idle VM of 32 AMD EPYC cores whose memory had been written before, over loopback. Each had no steal time, a send delay with a p99 under 0.4 ms, and no failed request.
-No read missed the cache and no copy was skipped, but no leadership moved either. The nodes' memory was not limited to 8 GiB.
-
-| Commits/s | Sessions | Disk, duration | GETs/s in windows of 14 s | Tail read p99, ms | Commit p50, p99 | Cores of the nodes |
-| --: | --: | --- | --- | --: | --- | --- |
-| 40,000 | 600,000 | Real, 55 s | 6 to 8 | 4.8 | 2.4, 5.4 | 6.6 |
-| 100,000 | 600,000 | tmpfs, 40 s | 12 to 14 | **30** | 4.0, 31 | 9.3 |
-| 100,000 | 2 million | tmpfs, 95 s | 13 to 14, and 62 to 87 with merges | **158** | 7.1, 156 | 9.2, and 10.8 with merges |
-
-The target of under 100 GETs/s is met, and that of a tail read p99 under 10 only at 40,000. Processor time limits it at 100,000: the mean load takes over three quarters of the 12 cores, the bursts have twice that rate, and
-reads queue as long as commits do.

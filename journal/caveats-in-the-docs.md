@@ -10,7 +10,7 @@ That guess was wrong: all six suspected losses were real.
 | --- | --- |
 | A request without `commit_id`, or one that is sent again over 30 days after a removal, applies again | A limit, because it equals a new request. The fault model states the first case, and the promise of deletion the second. |
 | A restore does not notice a manifest that was lost with its copy and all later index files | A limit in the fault model, because the bucket equals that of an earlier time |
-| `extract` prints a session that 0.3.0 has erased, or one that was replaced after a restore had dropped its creation | [Fixed](bugs/extract-prints-erased-session.md): it skips and names them |
+| `extract` prints a session that 0.3.0 has erased, or one that was replaced after a restore had dropped its creation | [Fixed](bug-extract-prints-erased-session.md): it skips and names them |
 | A rolled-back disk that boots over 1,000 times before a witness record is read passes as current | Reproduced. It depended on disk proofs, which are deleted. |
 | Former WALs, retained or unreadable objects and quarantined backup extents outlive the erase deadline | They stay, because each may be a last copy, but each is reported. See below. |
 | The hash of a deleted session's ID stays for 30 days, and a guess can be tested against it | A limit of the promise of deletion. See below. |
@@ -20,11 +20,11 @@ That guess was wrong: all six suspected losses were real.
 
 | Suspected loss | Outcome |
 | --- | --- |
-| A revoked node whose read of its witness record fails deletes the last copy of a commit ([details](bugs/returning-nodes-delete-excluded-logs.md)) | Reproduced and fixed: the forced membership itself shows the revocation |
-| A voter that missed a shutdown's announcement keeps its disk proof before its sync ([details](bugs/hung-disk-withholds-rejoin-report.md)) | Reproduced. Disk proofs are deleted. |
+| A revoked node whose read of its witness record fails deletes the last copy of a commit ([details](bug-returning-nodes-delete-excluded-logs.md)) | Reproduced and fixed: the forced membership itself shows the revocation |
+| A voter that missed a shutdown's announcement keeps its disk proof before its sync ([details](bug-hung-disk-withholds-rejoin-report.md)) | Reproduced. Disk proofs are deleted. |
 | `contextStrategy: "replace"` attributes a rejected run's compaction to another paused run | Reproduced. The adapter [no longer infers runs](typescript-adapters-without-inference.md). |
 | A restore ignores a manifest copy that names a missing object | Reproduced and fixed. See below. |
-| The feed skips a run that was merged with a run without versions | Reproduced and [fixed](bugs/feed-omits-messages-before-versionless-flush.md) |
+| The feed skips a run that was merged with a run without versions | Reproduced and [fixed](bug-feed-omits-messages-before-versionless-flush.md) |
 | `extract` takes a run without versions for a merged one, and skips the unpublished flushes of a full voter | Reproduced and fixed: it ignores flushes without sessions. `TestPendingSessionsAreReadableBesideARunWithoutVersions` |
 
 ## Data that outlives the erase deadline

@@ -54,36 +54,3 @@ each of the 54,098 sessions. Each figure is one run.
 
 A consumer that an erasure overtakes reads the whole index of the merged run. A highest version in each interior block of the
 session table would avoid that for changed sessions, but not for dropped tombstones.
-
-## The cursor files and batches
-
-A *batch* ends with each poll that found changes, or with the session that fills 256 MiB. The batch is synced, and only then is
-the cursor file replaced, atomically. An interrupted first run therefore continues too.
-
-The cursor is two files, both of format version 1. `FILE` is JSON with a checksum, and has a version for each hash range.
-`FILE.sessions` is a bbolt database with the ID of each session that the consumer has, from
-which the feed derives the deletes of erased sessions.
-
-| `--last-batch` | Result |
-| --- | --- |
-| Above the cursor's last batch | The feed refuses to start, because the cursor is older than the destination |
-| Below it, and that batch is not in `--output-dir` | It refuses to start, because the number is outdated or the destination has lost batches |
-| A batch that was being written to standard output at a kill, a power loss or the snapshot of the cursor | The same as without the flag. After an erasure, the feed must start again. `--output-dir` avoids that after a crash. |
-| Omitted | It first adds the sessions that have changed since the cursor to `FILE.sessions`, which needs the intact index of every partition. It fails if an erasure or a resync has overtaken the cursor, which can also hold for an interrupted first run. A rolled-back cursor repeats batch numbers. |
-
-## Cost
-
-A poll makes two LISTs, one GET, and one GET per partition. It then reads the index of each run that
-has a change after the cursor, and the new commits. These are store calls and bytes for 12 new commits in three flushes of one
-partition (`go test ./internal/transfer/exporter -run FeedCost -v`):
-
-| The changes are | 300 sessions, 0.5 MB | 30,000 sessions, 50 MB |
-| --- | --- | --- |
-| Absent | 4, 185 B | 4, 195 B |
-| In their flushes | 10, 2.4 KB | 10, 2.4 KB |
-| Merged with other recent flushes | 6, 3.2 KB | 6, 3.3 KB |
-| Merged with all data by an erasure | 11, 83 KB | 19, 2.2 MB |
-| The same, with a dropped tombstone | 10, 23 KB | 20, 2.1 MB |
-
-The last two rows grow with the stored sessions: a consumer that an erasure overtakes reads the partition's
-index once, and a few extents of each changed session. By default that is at most four times a day.

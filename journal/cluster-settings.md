@@ -36,14 +36,3 @@ switch the retention off. A majority per setting ignores one node in both direct
 
 Compaction has timers of up to 6 h that derive from the erase deadline. Reading the value at each use would have left
 them running, so a change restarts the maintainers, as an election does. The random simulation has this as a fault.
-
-## The source of the values in release 0.5.0
-
-| Situation | Settings |
-| --- | --- |
-| `qcommit init` | For each setting, the value of more than half of the nodes. Without such a majority: the longest retention, the shortest erase deadline and the longest window. |
-| Upgrade from a release without cluster settings | The same rule, once the controller leader and enough nodes are upgraded |
-| `qcommit init --restore`, `qcommit recover` | The highest revision in the bucket or on a surviving node. Time spent in a backup counts toward the retention. |
-| A node starts with a different flag | Unchanged. `qcommit status` reports `flag_ignored`. |
-| A node restarts while the controller is down | The last revision that it received, from its WAL |
-| A node has never received any | No retention. Its other flags apply only where they promise more than the defaults. |

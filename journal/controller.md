@@ -51,53 +51,3 @@ nothing more (`qcommit bench --workload remnant --sessions 1 --rate 8000`). The 
 there; the controller does not know how load is distributed inside a partition, so it only bounds them.
 
 The factor 2 between a leader's and a follower's cost is an assumption, not a measurement.
-
-## Moves, placement and splits in release 0.5.0
-
-| Log entry | Quorum afterwards |
-| --- | --- |
-| 1. The new replica becomes a learner | Two of the old voters |
-| 2. Once it is current, it is promoted in a joint configuration | Two of the old voters and two of the new ones, so the two that stay suffice |
-| 3. The old replica is demoted to a learner. It still votes for replicas that have not applied this entry. | Two of the new voters |
-| 4. The old replica is removed, and deletes its data | The same |
-
-While a voter is unreachable, a running replica is neither replaced nor removed. The move, and a `decommission` that needs it,
-waits until that voter returns or is replaced. If a learner receives nothing for `--dead-node-timeout` (at least 20 s), the controller
-chooses another destination, and tries every other node before it repeats one. A node with a full buffer or `disk_failing` receives
-a replica only if no healthy node can.
-
-A partition's weight is its share of the load (commits, reads and bytes, averaged over about 20 seconds). In
-a nearly idle cluster it is its share of the hash space. One replica is the partition's *home*, which leads it in a
-healthy cluster. A node's load is the weight of its replicas, with the homes counted twice. `status` shows it as `LOAD/MEAN`.
-
-| Rule | Value |
-| --- | --- |
-| Zones | A partition spans as many `--zone` values as possible. This comes before load, so give zones equal node counts. |
-| Balancing starts | When a node's load is 20% off the mean, or that of its homes 35% |
-| Capacity | Balancing copies nothing to a slow node, or to one whose utilization is above 75% |
-| Rate | A node receives 2 replicas at a time. Balancing copies at most 6, or one per four nodes, at a time. |
-
-A split halves a partition's range. Both halves start on the same three nodes, and balancing then
-moves them. Each replica copies the unflushed log, so the partition first flushes, up to three times while
-that exceeds 2 MiB. A split waits while a replica moves or lags or a slow store throttles the partition, and up to a minute for an erasure or for the
-collection of an ancestor's objects. Partitions never merge.
-
-| Trigger | Condition |
-| --- | --- |
-| Node count | There are fewer than P partitions, or one holds more than 1.5/P of the hash space |
-| Load | One has more than 1.5/P of the load and 5,000 requests/s (2 KiB count as one request) |
-| Command | `qcommit split PARTITION`, or `qcommit split --session ID` |
-
-P is the count for a new cluster of N live nodes, or N below 500 requests/s per node. Above 100,000 requests/s for each of those
-partitions, P is 4N even in a small cluster, so that a node leads on more of its shards.
-
-One session cannot be divided, so a partition does not split by load while a single session has more than
-half of its last flush. Splits by load also stop at a width of 0.3/P, and at P + N/4 + 8 partitions, because
-each active partition costs store calls. Above 25,000 requests/s they continue, for up to 14 more partitions, until they divide a hot
-routing key. Stored data causes no split, and a split copies almost none.
-
-A new cluster has these partitions:
-
-| Nodes | 3 | 4 | 5 to 125 | Up to 166 | Up to 250 | More |
-| --- | --- | --- | --- | --- | --- | --- |
-| Partitions per node | 2 | 3 | 4 | 3 | 2 | 1 |

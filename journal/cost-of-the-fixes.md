@@ -24,7 +24,7 @@ With `--duration 40s`, after the checks of disk space, the copies of manifests a
 | Shortly before `3f2babe` | 0, 0, 0 | 43, 44, 53 | 532, 795, 319 |
 
 The first run of `bd29a1d` had 66 core-seconds of steal time. The rolling restart is slower in all three pairs; we have not found the cause.
-The waits that the fixes add are in each bug's file, above all [the disk proof](bugs/one-bad-disk-and-late-node-lose-commit.md).
+The waits that the fixes add are in each bug's file, above all [the disk proof](bug-one-bad-disk-and-late-node-lose-commit.md).
 
 Reading the code shows three new waits in a rolling restart. The PUT and the GET of the shutdown record each add one store call to the
 time with only two voters. A leadership transfer also waits until its recipient has reported the current membership. None was measured alone.

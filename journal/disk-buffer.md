@@ -95,26 +95,3 @@ These runs had three nodes of 2 cores on a virtual machine with one disk. The ra
   drain's p99 was 10.5, 6.4, 9.3, 6.8, 6.9 and 9.8 ms, against 13.0, 10.4, 13.5, 9.4, 12.3 and 27.3. The drain took 28 s instead of 14 to 20.
 - **The goal is still missed.** At 15,000 commits/s, four runs with almost no steal time had ratios of 2.5, 3.5, 2.5 and 3.6. One disk per
   node has not been measured.
-
-## The triggers in release 0.5.0
-
-| Trigger | Reaction |
-| --- | --- |
-| A memtable is unflushed 15 s after its seal, or the memtables in memory hold 1.4 GiB of the buffer | It is *spilled*: its index becomes a table under `backlog/`. The payloads stay in the log. |
-| Four adjacent tables are of similar size | They are merged, up to 256 memtables per table. |
-| 256 MiB of applied entries are older than 30 s | They move from the WAL to one *archive* file per group. |
-| A spilled memtable is due for its flush | The leader builds it again from the log. Late flushes start at 4 times the current inflow or that of the backlog, and at least at 8 MiB/s per node. They get the whole budget if a caller waits or a buffer is a quarter full. |
-| A replica starts | It opens its existing tables, and replays only the log after them. |
-| A table is damaged | The replica hands over its leadership and builds the table again from the log. |
-| A replica is rebuilt during an outage | It gets the backlog as log entries, and its first index files from the other replicas. |
-
-| Fill | Reaction |
-| --- | --- |
-| 30%, or 1.2 GiB | Merges rewrite only indexes, and the scrub's passes pause |
-| 50% | Commits are admitted only as fast as uploads drain the buffer. The measured rate is scaled when leaderships move. Parallel uploads fall from four to one as the buffer fills. A session that holds a quarter of the buffer is refused. |
-| 96%, or 100% while uploads succeed | No commit is admitted. The last 4% let commits resume while the first uploads after an outage are still running. |
-| 100% | A lagging follower that the quorum does not need gets no entries. Before that, it gets at most half of its free space per leader and 100 ms. |
-| 102% | No delete is admitted. Flush records and elections continue. |
-| 103% | A follower that the quorum does not need gets no entries |
-
-A pass of the archiver needs twice its size in free space. `qcommit extract` holds 72 bytes per unflushed commit of one partition in memory.

@@ -62,36 +62,3 @@ A partition's record had one time for all its ancestors, which advanced only if 
 
 The controller's leader keeps the time of each ancestor in memory. A new one does not advance a record until it has seen the
 ancestor split, which errs toward an alarm.
-
-## Erasure in release 0.5.0
-
-1. The flush records the time of its oldest removal.
-2. When that is a quarter of the deadline old, all runs up to the newest removal are merged. This drops the
-   tombstones and the keys of the removed messages. The rest of a partly removed segment is copied under a new key.
-   A partition with a full run, or with more than one job can read, instead *purges* its runs: it rewrites each run that a
-   removal concerns by itself, oldest first, and drops the tombstones last. That needs 2.5 s of deadline per run. With less,
-   the runs are merged if they fit into one job.
-3. Further jobs rewrite the unencrypted objects that hold removed bytes, up to 1,024 each. The pace of all jobs rises
-   so that they take an eighth of the deadline.
-4. Deduplication sections that share a file with session IDs expire, or are copied to their own files if that
-   would take too long.
-5. Garbage collection deletes the replaced objects, after the history window.
-
-`qcommit status` shows the oldest pending erasure, from the acknowledgment of the removal on:
-
-| Holder | Pending until |
-| --- | --- |
-| The partition's buffer and objects | They are deleted |
-| A running node's WAL, cache and index files | A quarter of the deadline after their collection, and until the WAL has overwritten them and the cache has removed what has expired by then. Only running time counts. A restart keeps the age, and repeats up to a minute. |
-| A silent node, or one with a lagging replica or a former WAL directory | It has run without one for a quarter of the deadline in total, or a new node has taken its address |
-| A node that was decommissioned while silent | It starts and erases its disk, a new node takes its address, or `qcommit decommission NODE --disk-destroyed` |
-| A split's parent | A quarter of the deadline after the last descendant has replaced its index files and unencrypted objects and the history has released them, and after the search for them last failed or was slow |
-
-The last three count for a removal in any partition, so the status can be pending after the bytes are gone. A removal also stays
-pending until a controller leader has recorded those holders.
-
-A removal is flushed in log order. If uploads succeed but are slower than the commits, a partition throttles commits with `buffer_full` once its backlog
-needs an eighth of the deadline to drain: 3 hours by default. It admits the store's rate, or down to half of it while the backlog is longer.
-After each election or split, measuring that rate takes two successive uploads or, on Linux, a sixteenth of the deadline if that is shorter.
-Deletes are not throttled, and this throttling pauses during an outage. It can start after one, even while the total backlog shrinks: each partition
-measures its own share of the store's bandwidth, and throttles if its backlog needs longer to drain than both that eighth and its age.

@@ -45,16 +45,3 @@ child replays the parent's history and takes the other half at the split entry.
 - A follower with a full buffer first dropped appends by itself. That deadlocks when the other follower
   dies: it needs a `published` entry to free space, and that entry is behind the dropped ones. Now the
   leader withholds entries, and only while it has a quorum without that follower.
-
-## Splits and lagging replicas in release 0.5.0
-
-A split divides a partition's range in two, and is itself a log entry. The left half keeps the Raft group. Each replica starts the
-right half's group from a copy of its unflushed log. Both halves inherit the version counter, the deduplication state and the objects.
-A replica whose log has the split entry applies it before it accepts a later snapshot. One that never received the entry starts the
-right half empty. No replica votes for a log that ends before the split, or before any later membership change that it knows.
-
-A follower that lags so far that the index files of its manifest are collected, and that has no memory for further entries,
-releases its published memtables as a snapshot would. It can lead again once it has opened a later manifest.
-
-A new replica fetches index files above 32 MiB in the background. Meanwhile it releases its buffer, and votes if its group
-lacks a voter. It leads only afterwards, and until then status reports `partition_underreplicated`.

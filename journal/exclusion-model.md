@@ -50,9 +50,6 @@ log that was shorter than the learner's, and the learner could not campaign. The
 A pending voter's term still counts, but not its log: until a report shows its promotion to be committed, the old voters have had a quorum for each committed entry.
 That was first stated without an exception. A learner that has applied nothing can already have the end of the joint membership, and later entries that
 only it and the old disk have acknowledged. Its log therefore counts from that entry on. A reader of the code found this: the exhaustive searches have too few entries for it.
-A search with enough entries exhausted 26 GB, so `laterMembershipModel` starts after 16 scripted steps. Without the rule, 9 more steps lose the entry. With it, none of
-1.0 million states has a violation. A report shows that entry by naming the learner twice, which a promotion that was appended twice also did. It is now recorded once.
-A node of release 0.4.0 names no pending voter, so these repairs apply only once all nodes of a move are upgraded.
 
 ## Wrong guesses
 

@@ -69,36 +69,3 @@ that ID, which then counts as lost.
 Four planted bugs were no longer caught after the change, although their tests passed. The new wait masked one. Elections and edits around
 the exclusion stored the commit index that two others omit. A fast disk completed the exclusion before the shutdown ended. The scenarios now
 remove those side effects.
-
-## The resulting protocol
-
-A node's identity is in its WAL. A node with an empty or damaged WAL therefore returns under a new ID, and the cluster rebuilds its
-replicas as learners. An old copy of a disk looks valid, but has forgotten votes and commits. No node can prove that its disk is not
-such a copy, so every restarted replica follows these rules:
-
-1. Every frame carries the sender's synced WAL position, which is a boot ID and a sequence number. Peers remember it, and drop frames from
-   earlier boots. The node also writes it to its *position record* in the bucket. It does so at each start, at a clean shutdown, every minute
-   while it flushes, and every second while its log advances and a voter lags or is out of contact. A node whose disk is behind a remembered
-   position gives up its ID and is rebuilt.
-2. After a start, a replica takes no part in Raft until all other voters have reported their term, their log and the position that they
-   remember. That includes a member whose promotion is in a reported log. It asks each voter again after the last one's first report, and
-   after a change of the voters.
-3. The replica adopts the highest reported term and does not vote in it. It votes only for a log that is at least as new as that of every voter, and of such a member once its log has a later membership.
-4. It omits a silent voter only if an exclusion shows that this voter cannot matter, its node has given up its ID under rule 1, or an operator has
-   declared it lost. The position records of both remaining voters must agree with their disks. They first
-   wait 1 s for the third, or 10 s if both have restarted.
-5. If the node may have applied a split before it restarted, the new partition also goes through this check.
-6. If all voters of a partition have restarted, it serves only after the object store has confirmed their logs, or after
-   `qcommit recover --without-store --force`. A rolling restart needs neither.
-
-When a voter has shut down, or has been silent for 1 s (up to 3 s on an idle cluster), the other two *exclude* it:
-
-1. Each takes a unique exclusion ID, and drops all Raft messages from and to the silent voter.
-2. Each syncs a record with both IDs, once its term and its log have reached those that the other had at step 1. Either disk then has
-   everything that the other replica did together with the silent one.
-3. The record is part of a replica's reports. It lets each of the other two voters rejoin without the other, if the bucket has no tombstone for the ID.
-4. When the voter returns, each replica deletes its record. It readmits the voter once its partner has confirmed the deletion.
-   If the partner does not answer, it writes the tombstone instead.
-
-A clean shutdown waits up to 3 s for these steps. They cost nothing while all voters are in contact. After an upgrade from release 0.4.0,
-they start with `qcommit upgrade finalize`.

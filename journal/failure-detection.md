@@ -46,21 +46,3 @@ Longest commit in ms under `remnant` at 30,000 commits/s. The last column is fro
 
 A phi-accrual detector estimates the tail from a distribution. Stalls of a VM are rare and far outside the distribution of
 the frame intervals, so the recent maximum was used instead.
-
-## The reactions in release 0.5.0
-
-| Event | Reaction |
-| --- | --- |
-| The leader's connection closes | The followers start an election at once, 25 ms apart, the planned successor first. The leader is replaced only if both have lost it. |
-| The leader's node is silent for 175 ms; it sends a frame at least every 60 ms | An election. If either node has stalled in the last 10 s, the timeout is at least twice that stall. A stall above 175 ms is remembered for 5 minutes. |
-| The leader is silent for 450 ms, or for 1.95 s if its node has been idle for 5 s | An election. This is the only timeout in the first 10 s of contact between two nodes. |
-| A request reaches a replica whose leader is overdue, lost or being transferred | It waits about 250 ms for the election, and is then served or redirected |
-| A node wins an election | It tells the clients that have a route watch for the partition |
-| A node is much slower than the others | The controller moves its leaderships |
-| A leader has no response from a quorum for 400 to 800 ms | It steps down and tells its followers |
-| A partition's leader has had no contact with a running member for 5 s | The controller moves the leadership to a voter that reaches more members |
-| A sync takes over 400 ms, or SIGTERM | The node hands over its leaderships |
-| A node has a *health flag*: its disk refuses or cannot read an index file, has a read pending for 2 s, or has reads of over 0.5 s for 5 s; or its store calls fail for 5 s | It hands its leaderships to voters with only a part of its flags, after about 1 s, or 15 s for the store. A node tests its store access with a probe object while its own calls fail, its flushes are late, or a peer reports store failures. If only its uploads fail, the probe has their size, up to 16 MiB. Without store access, it fetches index files from other replicas. |
-| A node's WAL has no space for commits | It hands over each leadership whose other voters form a quorum with buffers below 80%. It gets none for balance for 30 s. |
-| A write or sync of the WAL fails | The node exits |
-| The WAL is damaged, or older than a position that the node once reported | The node moves it to `retired-wal-*` and rejoins with a new ID. It deletes that directory once all other nodes with replicas have answered. On a full disk, it does so once every group has two current voters on other nodes. If it has joined another cluster first, it keeps the directory. |

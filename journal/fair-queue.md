@@ -138,19 +138,3 @@ once refusals, flushes and the unequal service of reads began.
 - `IsResumed` stays, and is now part of the documented order. A reservation that grows in place has no bound, and one that is admitted again without priority waits twice.
 - `burstSeconds` stays 0.2. In the simulation without retries, 0.05, 0.1 and 0.2 are equal. In a model of one client that backs off for 125 ms after a
   refusal, they admit 0.42, 0.83 and 1.02 of the drain rate.
-
-## Why a disturbance ends with its cause
-
-A lasting collapse needs a loop in which delay lowers the useful throughput or raises the load.
-
-| Possible loop | Why it does not close |
-| --- | --- |
-| Latency lowers a limit, which raises latency | No capacity depends on latency or on history. Admission is delayed only while the node has other work to do. |
-| A low throughput causes refusals, which keep it low | The refusal on arrival bounds the queue, not the execution. It refuses a request only while others wait, and all measurements are discarded when none does. |
-| A small window lowers the throughput | Credit is withheld only while 250 ms of work wait at the node. Every other response enlarges the window, so it doubles in each round trip. |
-| The node executes requests whose callers have left | Requests age in the queue, where they expire. A refused request is neither validated nor replicated. |
-| Refusals cause retries | An SDK retries only in the first half of its timeout, and each refusal shrinks its window. That of release 0.4 has time for one retry in 2 s, and for none after a refusal on arrival. |
-| A slow node gets more packets | Waiting sends none, and a connection whose requests wait is read less often. |
-| One stalled part takes everything | The division into halves leaves capacity beside any number of stalled partitions. A token's reads that wait for the store get half of its response memory. A forwarded unary or HTTP write counts toward its partition's part of the request memory, and is refused beyond it while the partition has no leader, or ended after 1 to 2 s if it was already forwarded. When a partition moves, its whole queue is redirected at once. A client that stalls for 0.5 to 2 s while another waits for its memory loses it: an incomplete body moves to the spool, and unread responses end the connection. |
-
-So a queue shrinks whenever the load is below the capacity, and no request in it is older than its timeout.

@@ -67,18 +67,3 @@ prefix, and binds only a node with the same. The price is that a node which reac
 fenced only once it can read it. Its commits can then be extracted, whereas a wrongly fenced cluster is an outage.
 
 The successor's ID moved to a new field, so that a node of `51fb73e` only reads its store after a notice.
-
-## The resulting protocol
-
-`init` searches for the previous cluster at its recorded
-addresses, and with a request in the bucket that a running cluster answers. So does a node that starts at a new address.
-
-A node is *fenced*, which stops it permanently, when it learns that its cluster has been replaced. It learns that from another cluster's
-`cluster.json` in the bucket. If it cannot read the store, it accepts a notice from a new cluster with the same endpoint, bucket and prefix.
-It records the fact in its WAL, notifies the other nodes and exits. A restored cluster sends notices to the old addresses for
-30 days, 32 a second, and a node that starts, or resumes after a pause of 4 s, waits up to 2 s for the store or a notice.
-A node takes no part in replication while it checks a notice.
-
-A replica compares its log with the newest manifests when it starts. A leader
-does so again when it is elected, before each publication and deletion, and every minute. A starting replica waits up to 3 s
-for its comparison before it serves. No commit waits for a later one.

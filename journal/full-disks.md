@@ -30,7 +30,7 @@ segments until after that image. Recovery now releases them first, and a boot on
 The first release ignores that record, so a downgrade at that moment retires the node, which is safe.
 
 A leader with a full disk kept its leadership and refused a part of its commits, which is why one full disk cost as much
-as three. It now [hands over](bugs/leader-with-full-wal-keeps-partitions.md).
+as three. It now [hands over](bug-leader-with-full-wal-keeps-partitions.md).
 
 ## Index files and retired logs
 
@@ -50,14 +50,3 @@ default reserve, which it now uses, none of 120 seeds did, nor did 100 restarts 
 
 Parts of a backlog no longer use the reserve. Delaying batches by 20 ms, so that votes share blocks, did not help and is removed.
 A bound needs votes that are overwritten in place.
-
-## The thresholds in release 0.5.0
-
-| Remaining space | Behavior |
-| --- | --- |
-| The reserve plus the largest recent 200 ms of writes | Commits get `buffer_full`, also between the fragments of a large one. Rebuilds and lagging voters wait for the drain. |
-| Half of the reserve | A follower drops appends, the larger ones first. Its leader sends them again, or a snapshot. |
-| A quarter of the reserve | A batch waits for free space, as on a stalled disk. Only the first batch of a boot continues, and down to a sixteenth those that let a segment be released. |
-| None | A starting node deletes the file `reserve` (1 MiB) in its data directory. If that is gone too, or at the first start, it exits with an error. |
-
-Each election takes at least a block of the reserve, so very many in one store outage can exhaust it.

@@ -3,10 +3,10 @@
 ## Problem
 
 With one node down and one disk full, a partition can commit nothing, and so cannot flush. Release 0.4.0 let such a leader upload its uncommitted log
-and commit it by a snapshot ([design](bugs/lagging-full-voter-blocks-drain.md); `b9f5e58` has the code). The voter discarded acknowledged
+and commit it by a snapshot ([design](bug-lagging-full-voter-blocks-drain.md); `b9f5e58` has the code). The voter discarded acknowledged
 commits one PUT before their manifest existed, so every reader of disks and buckets needed a special case. Seven later bugs came from that, in the
-feed, `extract`, `recover`, the restore and `flush`. One [still lost commits](bugs/restore-misses-snapshot-of-stopped-voter.md), and
-[three cases](bugs/full-voter-blocks-drain.md) stayed blocked anyway. The leader also forged raft's snapshots and heartbeats.
+feed, `extract`, `recover`, the restore and `flush`. One [still lost commits](bug-restore-misses-snapshot-of-stopped-voter.md), and
+[three cases](bug-full-voter-blocks-drain.md) stayed blocked anyway. The leader also forged raft's snapshots and heartbeats.
 
 ## Decision
 

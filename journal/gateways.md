@@ -69,28 +69,3 @@ They add 30 to 50% to a VM's TCP segments. The Go SDK now omits them above 16 no
 | 5 (the default), 2 or 1 on 1 core; 5 nodes, 1,500/s | p99 177 and 252; 220 and 6,783; 831 and 126. The VMs were up to 94% busy, the nodes 26%. |
 | Paced rounds from 300 submissions/s on; also twice as far apart; 10 nodes | At 8,000/s: 8.2/38 by default, 9.1/38 and 10.8/39. At 14,000/s: p99 91, 160 and 75. |
 | 1,000 nodes on 100 VMs of 2 cores, before the two changes above | Saturated at 10,000/s from 5,000 clients: 26,796 errors, 821 store writes/s, and `status` took 4 s. |
-
-## The design in release 0.5.0
-
-The hashes are divided into `ceil(sqrt(nodes) / 2)` sectors. A random seed of the client selects one partition in each sector.
-That partition's leader is the client's gateway for the whole sector, and its followers are the alternatives.
-
-| At 1,000 nodes | Direct | Gateways | Gateways, after failovers |
-| --- | --- | --- | --- |
-| Nodes to which a client connects | 1,000 | 16 | Up to 48 |
-| Share of all clients that connects to one node | All | 1.6% | Up to 4.8% |
-| Leaders to which a node forwards | | 63 | Up to 189 |
-
-Each pair has up to three connections: for small requests, large commits and large reads. A node that forwards HTTP and unary
-gRPC requests is such a client too. The gRPC methods `Stream` and `GetRoutes` always use direct routing.
-
-| Concern | Through a gateway |
-| --- | --- |
-| Call order | The leader checks the client's `preceding_commit_ids`, as without one. |
-| Retries | A gateway follows leader changes by the rules of the SDKs, and passes a leader's other errors to the client. After 1 s or half of the timeout without a connected leader, it answers `unavailable`, or `outcome_unknown` if it has sent the write. |
-| Failover | The client treats its gateway as the leader, and the alternatives as followers. An alternative answers a route watch when it leads the selected partition. A partition without a quorum delays no other. |
-| All gateways of a sector fail | The client tries each partition's own replicas next. |
-| A gateway that cannot reach a leader | It fails the requests when its connection counts as dead, within half of their timeout and at most 3 s. The client then uses an alternative. |
-| Subscriptions | The gateway subscribes at the leader for each one, and passes its pushes on. The end of either ends the other. |
-| Tokens | The gateway checks them, and the leader checks that they are not revoked. The leader puts a request in its token's queue. Each of a gateway's first 8 tokens has its own connections, and further tokens share one set. |
-| Overload | A leader's refusal reaches the client unchanged. Writes also wait in a fair queue of the gateway. |

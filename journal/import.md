@@ -49,22 +49,3 @@ average of 44, so only large differences count. Messages have about 490 bytes.
 
 **Mistakes.** gzip first took 5.6 to 7.2 s: the decompressor adopted the 16-byte buffer that had peeked at the signature.
 An ID column that pandas writes as `7.0` first gave another session than `7`.
-
-## The resulting rules
-
-| `--format` | Each record is | Session ID |
-| --- | --- | --- |
-| `messages` | One message, or with `--messages-field` that field's value | `--session`, or else the file's *name*: its file name, or its path within the given directory, without the extension |
-| `conversations` | An array of messages, or an object that has one in `--messages-field` (default `messages`, `conversations`, `conversation` or `chat_messages`) | `--session-field`; by default a field such as `session_id`, `conversationId`, `id` or `uuid`. Without one, or with `--session`: the name and the record's number, as in `train/1`. A `*.json` file that is one object, or a single record with `--session`, gets no number. |
-| `rows` | One message, or with `--messages-field` that field's value or elements | `--session-field` |
-| `export` | One commit from `export` | Preserved, as are message indexes, also for trimmed sessions (first index up to 100,000,000). Commit times are kept, and versions are new. Metadata, `closed` and `ttl_ms` are imported too, but a session that has another value, or already had all the messages, keeps its own, with a warning. A session that the import continues gets the longer of the two TTLs, or none if the input has none. The change feed is refused. |
-
-The default, `auto`, decides by each file's first record, and refuses the files below. The error names the flags for each reading,
-and an explicit `--format` skips these checks. Two conversations with one ID are always an error.
-
-| Refused by `auto` | Flag that reads it |
-| --- | --- |
-| A field such as `session_id` or `thread.id` changes between messages, also a nested one; or another ID field is neither constant nor unique | `--session-field` |
-| Any other string or number is neither constant nor unique, unless it describes a message (such as its speaker, time, model or tokens) or belongs to a transcript's event with a `type` | `--session-field`; for one session, `--session` or `--format messages` |
-| A record holds a nested list of messages, or a message as JSON text | `--messages-field` |
-| A record is neither a message (a role or speaker with content, also within a field such as `message` or `payload`) nor an event with a `type`; or no record is a message | `--session-field`; for one session, `--session` or `--format messages` |

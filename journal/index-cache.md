@@ -33,11 +33,3 @@ output's filter, which is the one structure that grows with a partition: 2 bytes
 the deduplication records. A counting pass over the key prefix followed by tiny sorts of indexes gave 104
 to 110 ms against 107 to 127 ms, which is within the noise. The time moved into the key comparisons and the
 loop over the records, probably cache misses of the indirect access. It was dropped.
-
-## The sizes in release 0.5.0
-
-Every replica keeps its partitions' index files in `DATA_DIR/index`: about 80 bytes per stored session
-with a 27-byte ID and one extent, and 260 for a session of 0.8 MB. Pages are read through a cache that gets one seventh of `--memory-cache`.
-The lookup of a new session reads every run's filter, which takes 2 bytes per session. Filters in use stay in memory as a whole (`qcommit_index_filter_bytes`), within a 14th
-of `--memory-cache` and a part of the spare memory. Others pass through the cache, or are read from disk, 8 at a time; `qcommit_index_page_misses_total` counts that. A damaged
-local file is fetched again, from other replicas if the store fails, and reads use the bucket meanwhile. A file that a full disk refuses is read from the bucket until the disk has space.

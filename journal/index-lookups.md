@@ -60,15 +60,3 @@ requests and 3 for the memtables, or 15 to 20 for a new session. Further event l
 
 Filters are loaded when their probes have cost as much as a load, and dropped after a minute without one, so followers hold none. The runs above used 45 to 50 MB per node.
 Filters beyond the budget pass through the page cache, as before.
-
-## A node's memory in release 0.5.0
-
-- The soft limit of the Go heap is 750 MiB, plus 4/7 of `--memory-cache`. It rises to 1.75 times the live heap if that is more
-  and the cgroup allows it, which can add about 700 MiB during an overload. Above 5,000 requests/s, or 16,000 with a backlog, the limit also takes
-  64 MiB per further 1,000, up to 1.5 GiB and a quarter of the spare memory. `GOMEMLIMIT` replaces it.
-- The rest of the cache, and about 150 MiB for uploads, are outside the heap.
-- With the default cache, memory is *spare* beyond 2 GiB, up to 90% of the machine's or the cgroup's. As they grow, the index of the disk cache
-  takes up to half of that, and the Bloom filters an eighth, at most 320 MiB. From 1 GiB on, merges take another 190 MiB.
-  Above 16,000 requests/s, the memory cache takes 32 MiB per further 1,000, up to 768 MiB and an eighth.
-  Each one delays commits, so give a node 8 GiB if it replicates more than 50,000 commits/s.
-- In a cgroup, the node lowers the heap limit until all of that fits into 90% of the cgroup's limit. The cache gets at most a third.

@@ -81,16 +81,3 @@ Other clients still get plain messages, which the node decompresses.
 - A large commit passes compression, transfer, validation and replication one after another. Overlapping them needs a streaming request.
 - Small commits to the *same* session wait for a large one, as their order requires.
 - Fragments were not measured between machines.
-
-## The rules of fragments in release 0.5.0
-
-A payload above 128 KiB is replicated as fragments of that size, between the entries of other sessions. An ordinary
-record follows the last fragment and makes the commit visible. The leader checks and admits the commit before the first
-fragment, and evaluates it again for the record. Later writes to the same session wait for it.
-
-- A partition sends one large commit at a time, and prefers smaller ones for up to 1 s. After 5 s of waiting the
-  response is `unavailable`.
-- 2 to 24 fragments are uncommitted at once. The window shrinks when their latency exceeds the recent minimum by both
-  1 ms and 50%, so it follows whichever of network, disks and processors is the bottleneck.
-- A commit's fragments and its record are always in one memtable. Fragments that a failed leader left without a record count toward
-  the buffer, never reach the bucket, and are released with their memtable.

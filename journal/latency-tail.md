@@ -9,7 +9,7 @@ The target is under 10 in every 10 s. No setting removed the tail, and its cause
 
 A throwaway tracer wrote 32-byte events with the kernel's monotonic time to a mapped file in each process: the load generator, the leader and both
 followers. Each event also said whether the garbage collector was marking. A program joined them by session, version and log index into
-14 stages for every commit. The product keeps the leader's stages in its [slow log](../docs/runbook.md#slow-commits).
+14 stages for every commit. The product keeps the leader's stages in its [slow log](../docs/runbook.md#overload).
 
 Runs on one 32-core VM differ more by the host's other tenants than by any change. So variants were switched every 170 ms within one run, and
 each commit was attributed to its variant. That resolves medians to about 0.05 ms, but not tails. Times are in ms, and pairs are p50/p99.
@@ -121,8 +121,6 @@ Wrong guesses:
 - That "GC explains at most 1 ms" meant that it does not matter. It delays few commits, but by 4 to 15 ms, and 1% is the whole budget.
 
 ## What limits the tail now
-
-[A later entry](threads-and-collections.md) tests these explanations, and refutes that of the wake-ups.
 
 - **The host.** A commit needs about twelve wake-ups on three machines, and each waits if the host has taken the virtual CPU. With 0.05 to 0.07 cores of steal time, the p99 was 9.5 to 12.7.
   With 0.35 it was 15, with 2.4 it was 22, and with 5 it was 44.

@@ -68,11 +68,3 @@ removed ones. It is kept for half of the erase deadline and reported, and then e
   It now waits for a check, for at most 3 s.
 - Keeping old disks from campaigning, so that an intact third replica would repair them, was not built: the
   controller's group has no manifest to compare with. Their leader retires when the third reports a higher commit index.
-
-## The detection of an old bucket in release 0.5.0
-
-If data objects are missing, the bucket is an older copy. Status then shows
-`bucket_behind_log` with a missing key, and within about 2 s no partition flushes or deletes. A node that starts with a changed `--store`
-waits from the start. Flushes resume once every partition has a leader that finds the bucket current. After a change of `--store`,
-the running replicas answer for a partition without a quorum. A flush or merge counts only if the bucket then has its objects, the partition's last
-manifest, and the last one that its node knows, which includes those of other nodes after about 2 s.

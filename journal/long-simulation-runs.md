@@ -121,8 +121,8 @@ the snapshot that the script waits for was never sent. The script now drops tran
 ## One failure in 5,000 seeds from 3000000
 
 At `7eec560`, seed 3000635 of `TestRandomFaults` still had `erasure_overdue` for three partitions two minutes after the faults. The reported age
-was 61 hours after three minutes of virtual time, because [a split had used a fast clock](bugs/split-makes-erasure-falsely-overdue.md).
+was 61 hours after three minutes of virtual time, because [a split had used a fast clock](bug-split-makes-erasure-falsely-overdue.md).
 
 ## Two failures in 5,000 seeds from 4000000
 
-Seeds 4002923 and 4003834 of `TestRandomFaults` [missed an erase deadline of 10 s after a split](bugs/split-misses-short-erase-deadline.md).
+Seeds 4002923 and 4003834 of `TestRandomFaults` [missed an erase deadline of 10 s after a split](bug-split-misses-short-erase-deadline.md).

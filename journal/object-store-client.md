@@ -62,44 +62,3 @@ A table of endpoints was rejected, because a proxy hides them. So CRC-32C counts
 
 Files are written with direct I/O in 256 KiB steps and never synced. The page cache would write them back in
 bursts. The remaining effect on a WAL is in [cache.md](cache.md). Buffered writes were not measured.
-
-## The rules in release 0.5.0
-
-A call counts only if its response proves the result. An HTML page with any status is retried like an outage.
-
-| Result | Proof |
-| --- | --- |
-| Stored | The response repeats the CRC-32C, or its ETag is the MD5, or a `HeadObject` shows the response's ETag and the size. |
-| Content | An ETag, and the requested range and length |
-| Missing key | The code `NoSuchKey` |
-| Listing | An `IsTruncated` element, and keys in order |
-| Deleted | The response names the key. |
-
-A process uploads with CRC-32C until the store refuses or ignores it, and then with MD5, which costs more CPU.
-
-| Limit | Value |
-| --- | --- |
-| Time without progress | 2 s. An upload gets 1 s more per MiB, up to 10 s in all. On Linux, its progress is what the store has acknowledged over TCP. |
-| Total time of an attempt | Twice that, plus 2 s per 128 KiB transferred |
-| Attempts | 8, of which 3 may time out. Each timeout doubles both limits. |
-| Backoff | From 25 ms, doubling up to 1 s, with jitter, or `x-amz-retry-after` up to 1 s |
-| Retried | Network errors, timeouts, truncated bodies, 408, 429, 5xx except 501, the AWS SDK's throttling codes with any status, clock skew, and the failed keys of a delete |
-| Not retried | Missing credentials, bucket or key, and other refusals such as 403 |
-
-**Congestion.** A transfer that has run for 2 s and advances at less than 2 MiB/s multiplies both limits by
-the shortfall, up to 32 times in all, for every transfer of the node in that direction. From 8 times on, the node runs two
-uploads of 1 MiB or more at once. The factor halves each minute, and a finished transfer of that size lowers it
-to twice its own shortfall. Hung calls and outages do not raise it. An upload that is 8 times slower than a
-concurrent one, and less than half done, starts again once on another connection. [scale.md](scale.md#a-store-with-too-little-bandwidth) has
-the measurements.
-
-**Hung calls.** While a call has been stalled for 1 s on a link without congestion, the node sends two `HeadObject`
-probes per second. When one is answered after another was not, the stalled calls start again. A call also starts
-again after a stall of 2 s if the previous large transfer had 16 MiB/s.
-
-A read needs the store only for commits that are in neither cache. If it needs more than
-one page, it starts to fetch the next 8, with at most 32 MiB of such fetches running on a node.
-
-- A read merges ranges of one object that are at most 128 KiB apart into one GET, and concurrent reads share it.
-- A GET that takes twice the median time is sent again. After a burst of 16, this adds at most 10% to the GETs.
-- Content with a wrong checksum is fetched again.

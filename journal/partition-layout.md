@@ -25,16 +25,3 @@ The move of `session`, and that of everything else, each kept the trace hashes o
 - A submitted read whose head is not in memory loads the page without a second barrier.
 
 [shards.md](shards.md) describes what several shards then changed.
-
-## The types in release 0.5.0
-
-| Scope | Type | Holds |
-| --- | --- | --- |
-| Node | `partition.Manager` | The buffer's budget, the slots for uploads and page loads, and the metrics. It is safe for concurrent use and reads no replica: each shard reports a summary every 50 ms. |
-| Node | `partition.Shards` | Passes each request to the shard of its session's hash |
-| Event loop | `partition.Shard` | Its partitions, their spills and cache fills, and the results of the current iteration |
-| Replica | `replica.State` | The manifests, the tree and the memtables. The state machine changes it, and the other parts read it. |
-| Term | `writer`, `flusher` | A leader's proposed writes, and its uploads and maintenance |
-
-`logentry.Interpret` returns the effect of an entry without changing anything. The state machine applies that effect, and `recover` uses it
-to examine entries that are not committed.

@@ -37,7 +37,7 @@ that drops frames of earlier boots is still only abstracted in the model; a scen
 
 The simulated network got a hook that edits or loses single Raft messages of one group. With it, each scenario drives
 real nodes to the loss itself rather than to an assertion about the rule, so it survives a rewrite of the rule's code.
-[The last section](#conditions-that-random-faults-rarely-reach) lists them. Each passes with 300 seeds, and fails at the first seed with its planted bug.
+docs/verification.md lists them. Each passes with 300 seeds, and fails at the first seed with its planted bug.
 
 A statement used to carry the replica's term, and now carries the entry's. They are equal whenever it is sent, so the
 wire is unchanged, but the statement now identifies the entry without relying on the condition.
@@ -89,21 +89,3 @@ sized its buffer by the length in a header, up to 4 GiB, and the fuzzer's proces
 a valid checksum, which the older target could not produce. A large read now checks the file size first.
 
 On two cores of a shared machine, at `df7cd6a`: `make test` 386 s, `make race` 692 s, 31 planted bugs 244 s, fuzzing 240 s.
-
-## Conditions that random faults rarely reach
-
-Random faults rarely reach the following conditions, so scenarios script single Raft messages. Each has a
-planted bug that removes the condition.
-
-| Condition | Without it | Test |
-| --- | --- | --- |
-| A single voter accepts no write | A commit is on one disk | `TestSingleVoterAcceptsNoWrite` |
-| A replica does not vote in the adopted term | One term has two leaders | `TestOldDiskDoesNotVoteTwiceInOneTerm` |
-| Frames from earlier boots are dropped | A copy that was rolled back counts toward the quorum | `TestResponseFromEarlierBootDoesNotCommit` |
-| A split's right half repeats the rejoin check | It elects a log without its commits | `TestOldDiskDoesNotElectShorterLogInRepeatedSplit` |
-| A replica stores an exclusion only after it has caught up | Its partner omits the only other holder of a commit | `TestLaggingPartnerStoresNoExclusion` |
-| An excluded voter is ignored until the confirmation or the tombstone | A valid record hides commits | `TestExcludedVoterIsNotReadmittedWithoutPartnerOrStore` |
-| A restarted replica ends an exclusion that its disk lacks | The same | `TestRestartedPartnerDoesNotCommitBesideValidRecord` |
-| A revoked exclusion is no evidence | An old disk elects a log without its commits | `TestRevokedExclusionIsNoEvidence` |
-| Reports name the promotions in the log | One term has two leaders | `TestRestartedReplicaReportsUncommittedPromotion` |
-| Voters that have all restarted wait for the store | Old disks serve deleted data | `TestOldDisksWaitForStore` |

@@ -31,12 +31,3 @@ connections when 1,000 join.
 
 Full buffers make all nodes unready in a long store outage, although deletes and reads of buffered data still work. A
 rollout should stop then, because the disks hold the only copies. SDKs connect to nodes directly and are not affected.
-
-## The conditions in release 0.5.0
-
-| A node is not ready | Until |
-| --- | --- |
-| With an empty disk, at any address | Every partition has three voters, all on live nodes |
-| After a restart or a loss of contact | Its replicas have passed the rejoin check and applied their leaders' logs |
-| While one of its partitions has no leader or cannot serve, its buffer is 95% full and that of another voter is not, or its disk is stalled | Commits can succeed again. `/readyz` fails after 2 to 3 s, so an election does not count. |
-| After SIGTERM | It exits. Before that it hands over its leaderships, serves for `--shutdown-delay` (2 s), and answers the writes in flight. Set the delay to the time that your load balancer needs to notice. |

@@ -105,7 +105,7 @@ cannot tell.
 ## Left
 
 In the worst fault of that run, one follower won all four partitions that it shared with the other follower. The order of succession gives way to a longer
-log, and a busy follower's is shorter. [The simulation later confirmed that](bugs/one-follower-wins-all-elections.md). Each transfer away then took 0.2 to 0.9 s.
+log, and a busy follower's is shorter. [The simulation later confirmed that](bug-one-follower-wins-all-elections.md). Each transfer away then took 0.2 to 0.9 s.
 
 The healthy p99 on these VMs is about 20% above that of `51fb73e`.
 

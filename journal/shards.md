@@ -99,15 +99,3 @@ epoch after each term gap.
 - A loop that stalls holds up others at the next callback of the controller, within 250 ms.
 - One spill, one merge of tables and one warming step run per shard, not per node.
 - Nothing keeps two leaders from sharing a shard, and the balancer does not know the shards.
-
-## The rules in release 0.5.0
-
-| Subject | Rule |
-| --- | --- |
-| Assignment | `replication.ShardTable` has the shard of each replica, which it keeps until the process ends. A start deals the partitions out in turn. A new learner gets the shard with the fewest, and so does the right half of a split, apart from its parent's shard. |
-| Received frames | One dispatcher checks the sender's boot and nonce, and records its position. It then gives every loop the header and the messages of its groups, and wakes only those that have any. A single loop reads the sockets itself. |
-| Missing replicas | A shard creates a replica, or reports that the node lacks it, only if the table shows it on no shard. Otherwise it drops the message, which its sender repeats. |
-| Splits | The parent's loop writes the child's log. The child's shard loads it once the parent's results are published. |
-| The controller | Its callbacks (`shard.Set.Post`) run while all loops are paused between two iterations, about five times a second. They therefore see the node as if it had one loop. |
-| Failure | An error on one loop stops all. A revoked node then keeps its WAL if any shard has unflushed writes. |
-| Liveness | Idleness and keepalives describe the node. The followers of a loop that stalls by itself elect new leaders after 450 ms. The next callback of the controller makes other loops wait for it. |

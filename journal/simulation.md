@@ -100,29 +100,3 @@ and 4 nodes: 923,000 load commits and 520,000 recorded operations, without a vio
 
 1,000 seeds took 485 s of user CPU, for 2.6 million operations and 13 hours of virtual time. The profile is
 flat: the event loop has 27% and allocation 22%, so no optimization was tried.
-
-## Public failure reports
-
-Each row is a failure that another system has reported, and the test of the same situation here.
-
-| Failure | Reported for | Test |
-| --- | --- | --- |
-| Acknowledgment before the sync | NATS | `TestCommitSurvivesPowerLossOfOneHolderAndLossOfOther`, `TestCommitSurvivesPowerLossOfAllWithoutStore` |
-| Recovery chooses the shorter log | Woodpecker | `TestFailoverChoosesLongerLog`, `TestAllRestartAndOneNeverReturns` |
-| Corruption on a minority spreads | NATS | `TestBitFlipInEachFileTypeDoesNotSpread` |
-| An erased replica denies an entry | BookKeeper | `TestEmptyDiskDoesNotVote`, `TestOldDiskDoesNotVoteWhileOtherHolderIsDown`, `TestOldDiskDoesNotElectShorterLogAfterAllRestart` |
-| The applied index is stored before its data | etcd | `TestCrashAtEveryDiskOperation`; `logstore`: `TestFaultAtEveryOperation` |
-| A stalled writer's PUT succeeds after garbage collection | SlateDB | `TestLatePutOfDeposedLeaderIsIgnoredAndCollected` |
-| An offload counts as complete after a failed metadata write | Pulsar | `TestBufferIsKeptUntilManifestIsPublished` |
-| A read races with compaction | SlateDB | `TestReadSurvivesCollectionOfItsObjects` |
-| A store call has no timeout | Pravega | `objstore`: `TestHungCallEndsAfterThreeTimeouts`, `TestStalledBodyIsRetried` |
-| A retried PUT conflicts with its first attempt | SlateDB | `TestFlushSurvivesLostPutResponses` |
-| The store rejects conditional PUT | Milvus | Not applicable: no request is conditional |
-| Reclaiming space requires space | Neon | `TestFullBufferAndFullDisksDrainAfterRestart`, `TestFullDisksStopNoNodeAndNoRestart`, `TestRetiredLogThatFillsItsDiskIsRemoved` |
-| The throttle blocks the flusher | Pravega | `TestCommitsResumeSoonAfterStoreReturns` |
-| A torn write prevents startup | etcd | `wal`: `TestDamagedLastBatchIsTornOnlyAboveSyncedSequence`, `TestLaterRecordProvesCorruption` |
-| Lost tombstones | NATS | `TestDeletedSessionStaysDeletedAfterIndexLossAndRestore` |
-| Non-atomic history replacement | OpenAI Agents SDK | `TestReplacementIsAtomicAndConditional` |
-| A stale read after a pause or a leader change | etcd | `TestPausedLeaderServesNoStaleRead` |
-| Lost writes and invalid offsets without faults | Bufstream | `TestWorkloadWithoutFaults` |
-| Offsets reused under store backpressure | AutoMQ | `TestUploadsThatFinishInReverseOrderPublishPrefixes` |

@@ -54,20 +54,3 @@ A temporary build marked the slowest VMs by hand, for 12 s at a time. Median of 
 
 Fewer leaders did not win, and two had no reserve. So all nodes lead unless they are slow. In an earlier attempt, a VM that
 had been fast degraded just before it got two leaderships, and commits timed out: a fixed choice of leaders is unsafe.
-
-## The thresholds in release 0.5.0
-
-Every node that is not idle samples three latencies, whether or not it leads. `qcommit_node_latency_seconds` has the
-median and the p90 of the last 4 s.
-
-| Reason | Latency | Margin |
-| --- | --- | --- |
-| `CPU` | How late the event loop serves a timer | 0.75 ms |
-| `network` | The round trip to the event loop of the nearest peer | 1.25 ms |
-| `disk` | From an append to the log until its sync is seen | 2 ms |
-
-A shortage of CPU raises all three, so check the CPU also for the other reasons.
-
-A node is slow after 4.5 s in which a median exceeds 1.5 times, or a p90 twice, the sum of the typical value and the margin. The typical value is the median of the other
-nodes, or of the node's zone if that is higher, so a uniformly slow cluster or a distant zone has no slow node. The busy leader of a hot session is exempt.
-A node recovers after 10 s, or after a minute for `CPU`. Each repetition within 6 hours multiplies that time by 6, up to 30 minutes.

@@ -61,7 +61,7 @@ Planted bugs cover the two cases in which the argument fails: trimmed messages, 
 The runs already record after which version their tombstones are complete, for the change feed, so `deletes_missing` needed no format. An idle prefix would fall behind that version through other tenants' deletes.
 Each seal therefore advances the subscribed positions.
 
-A test found that each slow watcher held 10 MiB of responses that no pool counted: 100 of them took 1 GiB. A range now has 2 KiB for a response and for pushes, and takes more from a pool only while it needs it. The same 100 hold 78 MiB.
+A tester found that each slow watcher held 10 MiB of responses that no pool counted: 100 of them took 1 GiB. A range now has 2 KiB for a response and for pushes, and takes more from a pool only while it needs it. The same 100 hold 78 MiB.
 The Go SDK also dropped the queue of a slow prefix watch, as it does for a session. A catch-up of 200,000 sessions then took 40 to 85 s of the nodes' CPU in repeated scans. With a credit of 4 MiB it takes 4.6 s.
 
 ## Event streams
@@ -112,26 +112,3 @@ One test seemed to show that a prefix watch never delivered after a failover. It
 In the simulation, a session's watcher has a commit 3 to 25 ms after its acknowledgment by a new leader. A prefix watch takes about 255 ms when its node was cut off from its peers. Starting all ranges at once did not change that, which was the first guess.
 A trace showed the cause: a leader that is cut off from its peers, but not from the client, answers route watches until it steps down. The client then returns to it once, for 125 ms.
 Every overdue request has that weakness. A barrier before the announcement would remove it, and is not built.
-
-## Inside a node
-
-| Part | Job |
-| --- | --- |
-| The event loop | From the snapshot of a subscribing request until it loses the range, a leader publishes each applied entry beside the results of its writes. Its cost does not depend on the subscribers. |
-| `frontend/subscription` | Finds the subscribers of each record, encodes the page once, and appends it once per connection with their IDs. The pushes share a batch with the responses. Above 12,500 sends per second and core, those without a response wait for up to 4 ms. |
-| A connection | Holds up to 4 MiB of unsent pushes, or 16 KiB while all together hold 64 MiB. Its sender checks the token after it has taken a batch, and every 2 s. |
-| `router` | Subscribes for the Go SDK, for a gateway's clients and for event streams, and merges the partitions of a prefix watch with `list_changes`. |
-
-A subscription is added before its snapshot, and starts only if the response covers every write that has passed meanwhile. So it needs no barrier of its own and has no gap.
-A push is a committed write, which a deposed leader can still deliver late, but never wrongly.
-
-Data that waits for slow event streams and prefix watches gets a sixteenth of the node's memory, at most 256 MiB. Without that memory, a watch of a session continues by reading,
-and the catch-up of a prefix waits. An event stream holds at most one page or 256 KiB of pushes. A prefix cursor takes about 10 characters per partition.
-
-## Inside the SDKs
-
-The SDKs grant 4 MiB for a prefix. For a session, Python and TypeScript grant 256 KiB. The Go SDK grants the maximum, and cancels the subscription when its queue exceeds 1 MiB.
-It has at most 256 subscribing requests per partition unanswered, so that its commits wait behind few of them after a failover.
-
-Pushes are small, so the Go SDK subscribes on its connection for small commits, where they share packets with the responses. That read has
-a `size_limit` of 64 KiB. After `TOO_LARGE` or `has_more`, it uses plain reads on the connection for reads until it has reached the end.

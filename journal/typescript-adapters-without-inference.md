@@ -53,8 +53,8 @@ has stored, is not kept as another writer's item.
 ## LangGraph
 
 A checkpoint's position is its ID, preceded by the greater IDs that it must follow, so the order of the `put` calls does not matter.
-We first deleted the creation times of overlapping runs too. That brought back [two](bugs/fast-worker-clock-hides-completed-turn.md)
-[bugs](bugs/stopped-run-with-fast-clock-hides-next-turn.md), so they stay. The old rules remain as a decoder of old records, which is why
+We first deleted the creation times of overlapping runs too. That brought back [two](bug-fast-worker-clock-hides-completed-turn.md)
+[bugs](bug-stopped-run-with-fast-clock-hides-next-turn.md), so they stay. The old rules remain as a decoder of old records, which is why
 the saver did not get shorter.
 
 The differential test failed for 14 of its first 30 seeds, for two causes that the change of order had not introduced:

@@ -74,16 +74,3 @@ would close the gap to the framed protocol. A server with many sessions should u
 
 The last row was the worst gap: with the `buffer` package, Node.js spent 540 ms of CPU on each 4 MiB instead of 72. Chromium is still 5 times slower than Node.js there, for a cause that was not isolated. Its results for smaller
 messages were within the noise. **Wrong guess.** `encodeInto` on a `subarray` for every string halved the rate of 20-byte messages in its one run, so ASCII now takes a plain loop.
-
-## Retries and failover over fetch
-
-The TypeScript SDK over HTTP has the same reactions to a result, but knows no partitions: the node that receives a request forwards and retries it.
-
-1. The client uses one endpoint until that fails, and then the next in its list.
-2. An attempt gives the node a quarter of the call's timeout, from 400 ms to 2 s, and doubles that after each slow failure. The client abandons it after a quarter more, plus the time of a long poll's wait and
-   of an upload at 1 Mbit/s.
-3. A network error, or a response that is not a node's, has an unknown outcome. The exceptions are the statuses 401, 403 and 413, and in Node.js a refused connection or a failed name lookup.
-   Outside Node.js, `fetch` may have sent the request twice. There, `unavailable`, `buffer_full` and the `writer_fenced` of a sequence also count as following an unknown outcome.
-4. A write is sent only after the client's earlier writes to its session have ended.
-5. A request carries no age. A leader still refuses a late replay of the caller's own commit ID, and after an unknown outcome the client reports that as `outcome_unknown`.
-6. A watch of a session reads a page, and then opens an event stream at that page's cursor. After any end of the stream it reads again, as a long poll.

@@ -125,20 +125,3 @@ log. A single read would need an index of each segment, which is a new format.
 | Deleting them at once | Rejected. Discards delay syncs, and the next burst needs the files again. |
 | Renaming every spare above 512 MiB | Renamed files in each flush cycle; `TestSteadyLoadReusesFilesAndIdlePoolShrinks` caught it. |
 | Renaming those that were not needed for 12 s | Chosen. The scan fell from 3.2 to 0.55 GB. |
-
-## Segments in release 0.5.0
-
-| Topic | Behavior |
-| --- | --- |
-| Size | From 512 KiB on an idle node to 64 MiB under load. A new, idle log takes about 3 MiB. |
-| Spares | A background task writes zeros to new files until the spares hold one second of writes, at most 256 MiB. Without a spare, a batch extends the active file instead of waiting. |
-| Reuse | A segment becomes a spare when it holds no needed entry and precedes a synced image. Reuse renames nothing. |
-| Deactivation | Spares beyond 512 MiB that were not needed for 12 s are renamed to `.spare`, so that recovery skips them. They are renamed back, durably, when less than 256 MiB of other spares remain. |
-| Removal | Spares that were not needed for a minute are removed, about one per second. |
-| Copying | A segment that is less than half live 30 s after its last write is emptied by copying its entries, so a stuck group keeps no segments. |
-| Erasure | A discarded entry is overwritten or removed within the erase interval, on an idle node too. After a restart the waits start at 1/64 and grow with the uptime, so frequent restarts do not postpone it. Needed entries in the same segment are copied first, which requires space for them. |
-| Headroom | An eighth of the space that the log could use, at most 1 GiB, is not reported as writable and stays free for index files. Spares are removed when less than half of it is free. |
-| Reserve | Spares of at least 2 MiB are kept for a full disk. They allow restarts, elections and flush records. |
-
-Files use direct I/O where the filesystem has it, and `fdatasync` on Linux or `F_FULLFSYNC` on macOS. Without direct I/O, the syncs
-of a file do not overlap, and on Linux a start drops its cached pages, which can hold the data of a failed writeback.

@@ -54,18 +54,3 @@ the commit ID did.
 - No random restore caught the planted bug that keeps an epoch, in 60 seeds. A scenario now loses the successor's acquisition on purpose.
 - One seed's history search took 60 GB. It had nothing to do with writers: 29 lost commits were tried in all subsets, as padding that lets an observed commit reach its index. The search now applies events in
   the order of their versions, checks the message before each observed commit, and ends at 3 million states. That seed takes 16 s. Refusing deletes of messages that are read later pruned nothing.
-
-## The rules of a writer object
-
-1. **Order.** Calls take effect in the order in which they entered the buffer. The messages of one append are always in one commit.
-2. **Batching.** An append is sent at once while fewer than 4 commits are in flight (`max_in_flight_count`). Otherwise it joins the last waiting batch, if both together have at most
-   64 KiB and 10,000 messages, or starts a new one. There is no timer. A `Commit` is a batch of its own. Each batch gets the next sequence when it is first sent, and never changes afterwards.
-3. **Bounds.** The unacknowledged messages take at most 4 MiB (`max_buffered_bytes`), where each counts as its size plus 64 bytes. At the bound a call waits. A larger one is accepted when the buffer is empty.
-   A call that is invalid, or is canceled during this wait, fails alone and changes nothing.
-4. **Retries.** Each batch is one call of the client, which retries it through gaps, failovers, refusals and unknown outcomes until the writer's `timeout`, by default the client's.
-   A `duplicate` is a success. Canceling a `Flush` or a buffered `Commit` ends only the wait, and that `Commit` reports `outcome_unknown`.
-5. **Results** are reported in sequence order, also errors.
-6. **Failure is final.** The first batch that fails, in sequence order, fails the writer. That error is the result of this batch, of all later ones, and of every later call. The writer sends no further batch, and never
-   acquires again by itself. Every earlier batch is stored. Unless the error is `outcome_unknown`, no other is or will be. If it is, the session has some prefix of the others, in whole batches.
-7. **Fencing** is such a failure, with `writer_fenced`, or `outcome_unknown` and `is_fenced`. So is a session that another client has closed, with `session_closed`. An idle writer learns of either with its next commit.
-8. An idle writer has no task and no timer, and sends nothing.

@@ -33,15 +33,6 @@ if ! grep -rq AcquireWriter client; then
     'return nil, errors.New("the SDK of the measured source tree has no writers") }' \
     >internal/devtools/bench/stream_writer.go
 fi
-# An SDK without WithToken cannot send the tokens of tenants.
-if ! grep -rq WithToken client; then
-  sed -i 's/return connection.WithToken(s.token)/panic("the measured SDK has no WithToken")/' \
-    internal/devtools/bench/tenants.go
-fi
-# In an older source tree only the generator calls this file's function, so the nodes are unchanged.
-if [[ -d internal/platform/goruntime && ! -f internal/platform/goruntime/timeslice_linux.go ]]; then
-  cp "$root/internal/platform/goruntime/timeslice_linux.go" internal/platform/goruntime/
-fi
 generator_files=(internal/devtools/{bench,devcluster}/*.go cmd/qcommit/bench*.go)
 if [[ ! -d internal/api/grpcwire ]]; then
   sed -i 's/grpcwire/grpcdial/' "${generator_files[@]}"

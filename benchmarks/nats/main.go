@@ -140,13 +140,8 @@ func runLoad(ctx context.Context) error {
 			return err
 		}
 	}
-	// A server reports health before the others have offered themselves for a stream's replicas.
-	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Second) {
-		if err := target.createStreams(ctx); err == nil {
-			break
-		} else if time.Now().After(deadline) {
-			return err
-		}
+	if err := target.createStreams(ctx); err != nil {
+		return err
 	}
 	options.StartTime = time.Now().Add(3 * time.Second) // The first subscriptions reach all servers meanwhile.
 	run, err := bench.New(ctx, options)

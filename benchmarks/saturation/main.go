@@ -84,7 +84,7 @@ func startClient(content []byte) {
 		s, id := &c.sessions[index], fmt.Sprintf("%s/%d", prefix, index)
 		s.request.Id, s.request.TimeoutMs = uint64(index), uint32(requestTimeout.Milliseconds())
 		s.request.Commit = &pb.CommitRequest{SessionId: id}
-		hash := uint64(keyspace.Plain.GetRoutingHash(id))
+		hash := uint64(keyspace.HashSessionID(id))
 		c.assignSession(s, routes.FindRoute(hash))
 	}
 	for address, connection := range connections {

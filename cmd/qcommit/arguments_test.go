@@ -53,7 +53,6 @@ func checkRefusal(t *testing.T, expectedText string, path []string, arguments ..
 }
 
 func TestEveryRepeatedFlagAccumulatesOrIsRefused(t *testing.T) {
-	const validTime = "2027-01-08T14:30:00Z"
 	runForEachFlag(t, func(t *testing.T, path []string, flag *pflag.Flag) {
 		option := "--" + flag.Name + "="
 		if flagType := flag.Value.Type(); strings.HasSuffix(flagType, "Slice") || strings.HasSuffix(flagType, "Array") {
@@ -63,7 +62,7 @@ func TestEveryRepeatedFlagAccumulatesOrIsRefused(t *testing.T) {
 			}
 			return
 		}
-		for _, value := range []string{flag.DefValue, "1", "json", "auto", "0/1", "https://a.example", validTime} {
+		for _, value := range []string{flag.DefValue, "1", "json", "auto", "0/1", "https://a.example"} {
 			if _, err := parseCommandLine(t, path, option+value); err == nil {
 				checkRefusal(t, "is repeated", path, option+value, option+"12345")
 				return

@@ -120,7 +120,7 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 			createBackup := func(
 				source, target objstore.Store, copyOptions backup.CopyOptions, progress *backup.Progress,
 			) (backup.Summary, error) {
-				options.CopyOptions, options.SourceURL = copyOptions, flags.sourceURL
+				options.CopyOptions = copyOptions
 				return backup.CreateBackup(command.Context(), source, target, options, progress)
 			}
 			summary, err := flags.runCopy(command, createBackup)

@@ -22,14 +22,13 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
 
-// benchPolicy trades memory for fewer collections in the load generator, each of which delays its requests.
-var benchPolicy = goruntime.Policy{GCPercent: 400, CollectionInterval: 12 * time.Second}
+// benchGCPercent trades memory for fewer collections in the load generator.
+const benchGCPercent = 400
 
 type benchFlags struct {
 	connection                            connectionFlags
 	options                               bench.Options
 	startTime, storeURL, cpuProfilePath   string
-	tenantsPath                           string
 	childCount                            int
 	verifyShare                           float64
 	countsMessages, isPreloadOnly, isJSON bool
@@ -42,7 +41,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Run open-loop load and verify every answer",
 		Long: "Latency starts at each request's scheduled time, and a failed request counts as infinitely slow (1e9 " +
 			"ms in JSON).\n" +
-			"The exit status is 1 if verification finds a violation. See docs/benchmarks.md for the workloads.",
+			"The exit status is 1 if verification finds a violation. See docs/testing.md for the workloads.",
 		Example: "  qcommit bench --endpoints 127.0.0.1:7400 --workload remnant --rate 30000 --duration 1m",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -88,8 +87,6 @@ func newBenchCommand() *cobra.Command {
 		"sample the load of the nodes from these /metrics URLs, for 'bench summarize'")
 	flags.StringSliceVar(&options.HTTPURLs, "http-urls", nil,
 		"the nodes' base URLs, such as http://127.0.0.1:7401, for the event streams of streams-browsers")
-	flags.StringVar(&b.tenantsPath, "tenants", "",
-		"`file` with a prefix and a token on each line, among which fleet divides its sessions")
 	flags.StringVar(&b.cpuProfilePath, "cpu-profile", "", "write a CPU profile of the load generator to this file")
 	command.PersistentFlags().BoolVar(&b.isJSON, "json", false, "print JSON")
 	command.AddCommand(&cobra.Command{
@@ -124,15 +121,6 @@ func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 	}
 	if b.isPreloadOnly && options.Workload != "resume" {
 		return options, fmt.Errorf("--preload requires --workload resume, not %q", options.Workload)
-	}
-	if b.tenantsPath != "" {
-		text, err := os.ReadFile(b.tenantsPath)
-		if err != nil {
-			return options, err
-		} else if options.Workload != "fleet" || b.storeURL != "" || b.countsMessages {
-			return options, errors.New("--tenants requires --workload fleet, without --store and --verify-counts")
-		}
-		options.Tenants = bench.ParseTenants(string(text))
 	}
 	if b.storeURL == "" {
 		options.UnverifiedShare = 1 - b.verifyShare
@@ -169,7 +157,7 @@ func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {
 			return err
 		}
 	}
-	goruntime.ApplyPolicy(benchPolicy)
+	goruntime.ApplyPolicy(goruntime.Policy{GCPercent: benchGCPercent})
 	run, err := bench.New(ctx, options)
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
-	"github.com/qcommit/qcommit/internal/platform/goruntime"
 )
 
 func newBenchWorkersCommand(isJSON *bool) *cobra.Command {
@@ -27,8 +26,6 @@ func newBenchWorkersCommand(isJSON *bool) *cobra.Command {
 					return err
 				}
 			}
-			// The workers inherit the slices. They stand for separate machines, and would wait for each other's.
-			_ = goruntime.ShortenTimeSlices() // After an error, the report shows a longer send delay.
 			report, err := bench.RunWorkers(command.Context(), options)
 			if err != nil {
 				return err

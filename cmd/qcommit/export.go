@@ -19,8 +19,6 @@ func init() { commandConstructors = append(commandConstructors, newExportCommand
 
 type exportFlags struct {
 	retryingStoreFlags
-	asOf                                                    asOfFlag
-	sessions                                                sessionListFlags
 	feed                                                    feedFlags
 	prefix, encoding, format, outputDirectory, resumeCursor string
 	shard                                                   bucket.Shard
@@ -49,8 +47,6 @@ once. It skips nothing: damage stops its partition with an error.`,
 	}
 	flags.register(command)
 	flags.feed.register(command)
-	flags.asOf.register(command, "export")
-	flags.sessions.register(command, "export only")
 	command.Flags().StringVar(&flags.format, "format", string(exporter.JSONLines), "jsonl or parquet")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the sessions whose ID starts with this")
 	command.Flags().StringVar(&flags.encoding, "encoding", string(messagetext.JSON),
@@ -91,16 +87,6 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	}
 	if f.feed.cursorPath != "" {
 		return f.runFeed(command, store, options)
-	}
-	if options.SessionIDs, err = f.sessions.readSessionIDs(); err != nil {
-		return err
-	}
-	if !f.asOf.time.IsZero() {
-		state, err := f.asOf.openState(command, store)
-		if err != nil {
-			return err
-		}
-		store, options.Cutoff = state.view, state.cutoff
 	}
 	return f.runSnapshot(command, store, options)
 }

@@ -55,10 +55,6 @@ func (f *exportFlags) validateFlags(command *cobra.Command) error {
 		return fmt.Errorf("--poll-interval is %v; expected more than 0", f.feed.pollInterval)
 	case isFeed && (f.resumeCursor != "" || f.backupID != ""):
 		return errors.New("--cursor-file cannot be combined with --resume or --backup")
-	case isFeed && (!f.asOf.time.IsZero() || f.sessions.isSet()):
-		return errors.New("--cursor-file cannot be combined with --as-of, --session or --sessions-file")
-	case f.backupID != "" && !f.asOf.time.IsZero():
-		return errors.New("--as-of cannot be combined with --backup, which has only one state")
 	case isFeed && isParquet && f.outputDirectory == "":
 		return errors.New("--format parquet with --cursor-file requires --output-dir, which gets one file per batch")
 	case !isFeed && isParquet && f.outputDirectory != "":

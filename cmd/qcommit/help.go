@@ -12,12 +12,8 @@ var commandGroups = []struct {
 	commandNames []string
 }{
 	{"Use sessions:", []string{"commit", "read", "watch", "stat", "list", "delete"}},
-	{"Manage tenants:", []string{
-		"issue-token", "revoke-token", "list-tokens", "set-policy", "get-policy", "get-usage",
-	}},
 	{"Operate a cluster:", []string{
-		"check-store", "node", "init", "credentials", "status", "settings", "flush", "split", "decommission",
-		"upgrade", "debug", "rollout-controller",
+		"node", "init", "credentials", "status", "settings", "flush", "split", "decommission", "upgrade",
 	}},
 	{"Move, protect and recover data:", []string{"import", "export", "backup", "verify", "recover", "extract"}},
 	{"Develop and evaluate:", []string{"demo", "dev", "bench", "fakestore"}},

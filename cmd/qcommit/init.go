@@ -19,8 +19,6 @@ disks still exist, "qcommit extract" reads these changes from them.`
 func newInitCommand() *cobra.Command {
 	var flags clientFlags
 	var wait time.Duration
-	var asOf asOfFlag
-	var isLastComplete bool
 	request := &pb.InitializeRequest{}
 	command := &cobra.Command{
 		Use:   "init --endpoints A,B,C[,...]",
@@ -37,9 +35,6 @@ func newInitCommand() *cobra.Command {
 				return fmt.Errorf("--endpoints has %d addresses, expected at least 3; usage: %s",
 					len(flags.endpoints), command.UseLine())
 			}
-			if err := setRestorePoint(request, asOf, isLastComplete); err != nil {
-				return err
-			}
 			request.Addresses, request.WaitMs = flags.endpoints, uint32(wait.Milliseconds())
 			flags.endpoints = flags.endpoints[:1]
 			deadline := time.Now().Add(wait)
@@ -54,7 +49,6 @@ func newInitCommand() *cobra.Command {
 			if request.Restore {
 				fmt.Fprintln(command.ErrOrStderr(), restoreWarning)
 			}
-			printPartitionStates(command.ErrOrStderr(), response.RestoredPartitions)
 			printInitWarnings(command, response)
 			return flags.printMessage(command.OutOrStdout(), response, func() {
 				fmt.Fprintf(command.OutOrStdout(),
@@ -69,9 +63,6 @@ func newInitCommand() *cobra.Command {
 		"initial partition count (default: up to four per node)")
 	command.Flags().BoolVar(&request.Restore, "restore", false,
 		"start from the data in the bucket after the loss of all disks")
-	asOf.register(command, "with --restore, start from")
-	command.Flags().BoolVar(&isLastComplete, "last-complete", false,
-		"with --restore, use each partition's newest manifest whose objects all exist, for a replica of the bucket")
 	command.Flags().BoolVar(&request.Force, "force", false,
 		"fence the store's previous cluster even if its nodes are running or do not answer")
 	command.Flags().BoolVar(&request.IsStoreCopy, "store-is-copy", false,
@@ -85,24 +76,6 @@ func newInitCommand() *cobra.Command {
 	command.Flags().Lookup("new-store").Hidden = true
 	command.Flags().DurationVar(&wait, "wait", 30*time.Second, "how long to wait for each node to come up")
 	return command
-}
-
-// setRestorePoint clears request.Restore, so that a node of release 0.4.0 does not restore the newest state instead.
-func setRestorePoint(request *pb.InitializeRequest, asOf asOfFlag, isLastComplete bool) error {
-	switch hasTime := !asOf.time.IsZero(); {
-	case !hasTime && !isLastComplete:
-		return nil
-	case !request.Restore:
-		return errors.New("--as-of and --last-complete require --restore")
-	case hasTime && isLastComplete:
-		return errors.New("--as-of cannot be combined with --last-complete")
-	case hasTime:
-		request.RestorePoint = &pb.RestorePoint{Point: &pb.RestorePoint_AsOfTime{AsOfTime: asOf.time.UnixMicro()}}
-	default:
-		request.RestorePoint = &pb.RestorePoint{Point: &pb.RestorePoint_LastComplete{LastComplete: true}}
-	}
-	request.Restore = false
-	return nil
 }
 
 func printInitWarnings(command *cobra.Command, response *pb.InitializeResponse) {

@@ -41,7 +41,7 @@ func newRootCommand() *cobra.Command {
 func main() {
 	goruntime.StartHeapTuning()
 	err := cli.ExecuteCommand(newRootCommand())
-	if errors.Is(err, errClusterHasProblems) || errors.Is(err, errUnsafeToStop) || errors.Is(err, errStoreUnsuitable) {
+	if errors.Is(err, errClusterHasProblems) {
 		os.Exit(2)
 	}
 	if err != nil {

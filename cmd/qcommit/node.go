@@ -78,7 +78,7 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&options.DiskCacheSize), "disk-cache",
 		"most disk space for cached commits, which also take at most a quarter of the unused space")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", options.FlushInterval,
-		"age of the oldest commit at which a partition flushes (default 10s, or 18s below 1 MiB)")
+		"age of the oldest commit at which a partition flushes")
 	registerSettingFlags(flags, &options.Values, "initial value only (see qcommit settings): ")
 	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 2*time.Second,
 		"time for which a stopping node still serves while /readyz fails")

@@ -30,15 +30,13 @@ var sizeSettings = []struct {
 	},
 }
 
-const historyWindowUsage = "time for which earlier states stay in the bucket, up to a quarter of the erase deadline"
-
 func init() { commandConstructors = append(commandConstructors, newSettingsCommand) }
 
 func newSettingsCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:   "settings",
-		Short: "Show or change the retention, erase deadline, deduplication and history windows, and disk limits",
+		Short: "Show or change the cluster's retention, erase deadline, deduplication window and disk limits",
 		Args:  withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := fetchSettings(command.Context(), &flags.connectionFlags)
@@ -53,8 +51,6 @@ func newSettingsCommand() *cobra.Command {
 					value := clustersettings.FormatDuration(*definition.GetField(&values))
 					fmt.Fprintf(table, "%s\t%s\t%s\n", definition.Name, value, definition.Description)
 				}
-				fmt.Fprintf(table, "history-window\t%s\t%s\n",
-					clustersettings.FormatDuration(values.GetHistoryWindow()), historyWindowUsage)
 				for _, setting := range sizeSettings {
 					fmt.Fprintf(table, "%s\t%s\t%s\n", setting.name, setting.getField(&values), setting.usage)
 				}
@@ -94,9 +90,6 @@ func formatSettings(settings *pb.ClusterSettings) string {
 		} else {
 			parts = append(parts, definition.Name+" "+clustersettings.FormatDuration(value))
 		}
-	}
-	if values.HasHistoryWindow {
-		parts = append(parts, "history-window "+clustersettings.FormatDuration(values.HistoryWindow))
 	}
 	for _, setting := range sizeSettings {
 		if limit := setting.getField(&values); *limit != 0 {

@@ -24,8 +24,8 @@ import (
 
 type settingsSetFlags struct {
 	clientFlags
-	values                        clustersettings.Values
-	isDryRun, resetsHistoryWindow bool
+	values   clustersettings.Values
+	isDryRun bool
 	// explicitNames and isConfirmed come from the command line only.
 	explicitNames []string
 	isConfirmed   bool
@@ -47,9 +47,6 @@ func newSettingsSetCommand() *cobra.Command {
 	for _, setting := range sizeSettings {
 		command.Flags().Var(setting.getField(&flags.values), setting.name, setting.usage)
 	}
-	command.Flags().DurationVar(&flags.values.HistoryWindow, "history-window", 0, historyWindowUsage)
-	command.Flags().BoolVar(&flags.resetsHistoryWindow, "default-history-window", false,
-		"let the history window be a quarter of the erase deadline, but at most 6h")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the effect and change nothing")
 	command.Flags().Bool("yes", false, "confirm a new or shorter retention without a prompt")
 	return command
@@ -64,16 +61,9 @@ func (f *settingsSetFlags) readCommandLine(command *cobra.Command, _ []string) (
 			f.explicitNames = append(f.explicitNames, setting.name)
 		}
 	}
-	f.values.HasHistoryWindow = command.Flags().Changed("history-window")
-	if f.values.HasHistoryWindow && f.resetsHistoryWindow {
-		return errors.New("--history-window cannot be combined with --default-history-window")
-	}
-	if f.values.HasHistoryWindow || f.resetsHistoryWindow {
-		f.explicitNames = append(f.explicitNames, "history-window")
-	}
 	if len(f.explicitNames) == 0 {
-		return errors.New("expected --retention, --erase-deadline, --dedup-window, --history-window, --buffer-limit " +
-			"or --index-limit on the command line")
+		return errors.New("expected --retention, --erase-deadline, --dedup-window, --buffer-limit or --index-limit " +
+			"on the command line")
 	}
 	f.isConfirmed, err = command.Flags().GetBool("yes")
 	return err
@@ -90,12 +80,6 @@ func (f *settingsSetFlags) applyFlags(current *pb.ClusterSettings) (*pb.ClusterS
 	for _, setting := range sizeSettings {
 		if slices.Contains(f.explicitNames, setting.name) {
 			*setting.getField(&values) = *setting.getField(&f.values)
-		}
-	}
-	if slices.Contains(f.explicitNames, "history-window") {
-		values.HasHistoryWindow, values.HistoryWindow = f.values.HasHistoryWindow, 0
-		if values.HasHistoryWindow {
-			values.HistoryWindow = f.values.HistoryWindow
 		}
 	}
 	if values == clustersettings.FromProto(current) {
@@ -135,7 +119,6 @@ func (f *settingsSetFlags) changeSettings(command *cobra.Command) error {
 	}
 	request := &pb.ChangeSettingsRequest{
 		Settings: next, IsDeletionConfirmed: isDeleting, IsLimitRemovalConfirmed: true,
-		IsHistoryWindowResetConfirmed: true,
 	}
 	if err := f.sendChange(command.Context(), request); err != nil {
 		return err

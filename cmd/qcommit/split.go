@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -26,11 +25,7 @@ func newSplitCommand() *cobra.Command {
 		Args:    withUsageHint(cobra.MaximumNArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if sessionID != "" {
-				hash, err := fetchRoutingHash(command.Context(), &flags.connectionFlags, sessionID)
-				if err != nil {
-					return err
-				}
-				arguments = append(arguments, clustermap.FormatID(uint64(hash)))
+				arguments = append(arguments, clustermap.FormatID(uint64(keyspace.HashSessionID(sessionID))))
 			}
 			if len(arguments) != 1 {
 				return errors.New("expected either PARTITION or --session; usage: " + command.UseLine())
@@ -50,13 +45,4 @@ func newSplitCommand() *cobra.Command {
 	flags.removeDefaultTimeout(command)
 	command.Flags().StringVar(&sessionID, "session", "", "split the partition that holds this session")
 	return command
-}
-
-// fetchRoutingHash asks for the cluster's scheme only if the hash depends on it.
-func fetchRoutingHash(ctx context.Context, flags *connectionFlags, sessionID string) (keyspace.RoutingHash, error) {
-	if !keyspace.HasRoutingKey(sessionID) {
-		return keyspace.Plain.GetRoutingHash(sessionID), nil
-	}
-	status, err := callAdmin(ctx, flags, pb.AdminClient.GetStatus, &pb.GetStatusRequest{})
-	return keyspace.GetScheme(status).GetRoutingHash(sessionID), err
 }

@@ -22,27 +22,19 @@ func init() { commandConstructors = append(commandConstructors, newStatusCommand
 // statusRowLimit is the number of nodes, and of partitions, that status prints without --all.
 const statusRowLimit = 20
 
-// These errors have their own exit status, so that a script can tell them from a failed call.
-var (
-	errClusterHasProblems = errors.New("the cluster has problems")
-	errUnsafeToStop       = errors.New("the stop would leave groups without a quorum")
-)
+// errClusterHasProblems has its own exit status, so that a script can tell it from a failed call.
+var errClusterHasProblems = errors.New("the cluster has problems")
 
 func newStatusCommand() *cobra.Command {
 	var flags clientFlags
 	var showsAll bool
-	var stoppingNodes []string
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, the partitions, the backlog, and what is wrong",
 		Long: "Show the nodes, the partitions, the backlog, and what is wrong.\n" +
-			"The exit status is 0 without problems, 2 with problems, and 1 if no status was received.\n" +
-			"With --safe-to-stop, it is 0 if the nodes can be stopped now, and 2 if a quorum needs them.",
+			"The exit status is 0 without problems, 2 with problems, and 1 if no status was received.",
 		Args: withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error {
-			if command.Flags().Changed("safe-to-stop") {
-				return checkSafeToStop(command, &flags, stoppingNodes)
-			}
 			ctx, cancel := context.WithTimeout(command.Context(), flags.requestTimeout)
 			defer cancel()
 			cluster, err := fetchStatus(ctx, flags.connectionFlags)
@@ -63,29 +55,7 @@ func newStatusCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().BoolVar(&showsAll, "all", false,
 		fmt.Sprintf("print every node and partition, instead of the %d that need the most attention", statusRowLimit))
-	command.Flags().StringSliceVar(&stoppingNodes, "safe-to-stop", nil,
-		"only check that every group keeps a quorum if these `nodes` (addresses or IDs) stop together")
 	return command
-}
-
-func checkSafeToStop(command *cobra.Command, flags *clientFlags, nodes []string) error {
-	result, err := callAdmin(command.Context(), &flags.connectionFlags, pb.AdminClient.CheckStop,
-		&pb.CheckStopRequest{Nodes: nodes})
-	if err != nil {
-		return err
-	}
-	output, names := command.OutOrStdout(), strings.Join(nodes, " and ")
-	err = flags.printMessage(output, result, func() {
-		if result.IsSafeToStop {
-			fmt.Fprintf(output, "%s can be stopped\n", names)
-		} else {
-			fmt.Fprintf(output, "%s must not be stopped now:\n  %s\n", names, strings.Join(result.Reasons, "\n  "))
-		}
-	})
-	if err == nil && !result.IsSafeToStop {
-		return errUnsafeToStop
-	}
-	return err
 }
 
 // fetchStatus prefers the status of a node that is not isolated, and asks one more endpoint for it.

@@ -17,7 +17,7 @@ func newUpgradeCommand() *cobra.Command {
 		Args: withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(finalize, newEnableRoutingKeysCommand())
+	command.AddCommand(finalize)
 	return command
 }
 

@@ -5,13 +5,8 @@ const (
 	// 3,000 typical requests of it: enough for 100,000 per second at a commit latency of 30 ms, and few enough
 	// for a node that completes 10,000 per second to finish them in the last quarter of a timeout of 2 s.
 	ExecutionCapacity = 16 << 20
-	// ContendedCostFactor multiplies the cost of a request while Queue.IsContended. Many tokens can use the whole
-	// capacity, and would otherwise have twice as many requests executing as a node finishes in time.
-	ContendedCostFactor = 2
 	// requestCost is the work of one request, as a number of bytes.
 	requestCost = 2 << 10
-	// KeyListCost is the work of the list of a routing key with a few dozen sessions.
-	KeyListCost = 4 * requestCost
 	// MaxChargedSize is the size above which a partition replicates a write in fragments between other writes.
 	// The memory for requests bounds such writes, and charging their size would make small ones wait for them.
 	MaxChargedSize = 128 << 10

@@ -16,13 +16,6 @@ var (
 // totalQueueFactor times maxQueueSize bounds the queues of all tokens of a Queue together.
 const totalQueueFactor = 6
 
-// maxIdleTokenCount saves a cluster with few tokens from adding and removing one for nearly every request.
-const maxIdleTokenCount = 8
-
-// maxScannedTokenCount bounds the time of GetBlockingGroups, during which no request is admitted. A scan of 100,000
-// waiting tokens would take most of the interval between two calls, so that the queue could never drain.
-const maxScannedTokenCount = 2048
-
 // Key names the owners of a request, from the widest to the narrowest.
 type Key struct {
 	Token string
@@ -97,12 +90,10 @@ type Waiter[T any] struct {
 //     half of what the others leave of the total, and at least one request.
 //  6. Once a group's queue has taken a maximum wait, and until it is empty, a client gets no credit while it has an
 //     equal part of what the group serves in a shorter target wait. A client that obeys stays within rule 5.
-//  7. While many tokens wait, none of their groups may have enough requests to measure a throughput. Rules 4 to 6 then
-//     also apply to the whole queue, with tokens instead of clients, and no new request overtakes a waiting one.
 type Queue[T any] struct {
 	capacity, maxQueueSize int
 	root                   owner
-	// tokens has those that hold or await capacity, and up to maxIdleTokenCount others.
+	// tokens is never pruned, because its keys come from the cluster's token file.
 	tokens       map[string]*owner
 	expiries     expiryHeap
 	arrivalCount uint64
@@ -111,11 +102,9 @@ type Queue[T any] struct {
 
 // owner is the root, a token, a group or a client.
 type owner struct {
-	// name is that of a token, and key that of a group or a client.
-	name     string
 	key      any
 	parent   *owner
-	children childSet
+	children map[any]*owner
 	// heldCost is 0 for a client.
 	heldCost, queuedCost, queuedSize int
 	// waiting holds the children that have waiters or, for a client, its waiters. The front is next.
@@ -124,7 +113,7 @@ type owner struct {
 	arrivals         list.List
 	expiries         expiryHeap
 	isRoundRobinNext bool
-	// throughput is that of the current queue of a group, or of the root under rule 7.
+	// throughput is that of the current queue of a group.
 	throughput throughputMeter
 	// element is in parent.waiting while queuedSize is positive.
 	element *list.Element
@@ -139,8 +128,7 @@ func NewQueue[T any](capacity, maxQueueSize int) *Queue[T] {
 func (q *Queue[T]) TryAcquire(key Key, cost int) (grant Grant, isAdmitted bool) {
 	token := q.getToken(key.Token)
 	group := q.getChild(token, key.Group)
-	if !q.hasCapacity(token, group.heldCost) || q.findAdmissibleGroup(token) != nil ||
-		q.IsContended() && q.CanAdmit() {
+	if !q.hasCapacity(token, group.heldCost) || q.findAdmissibleGroup(token) != nil {
 		q.pruneOwner(group)
 		return Grant{}, false
 	}
@@ -159,7 +147,7 @@ func (q *Queue[T]) Release(grant Grant) {
 // CanMove reports whether grant is in the group groupKey of its token, or rule 1 lets that group take it.
 func (q *Queue[T]) CanMove(grant Grant, groupKey any) bool {
 	token := grant.group.parent
-	group := token.children.findChild(groupKey)
+	group := token.children[groupKey]
 	if group == nil || group == grant.group {
 		return true
 	}
@@ -180,24 +168,17 @@ func (q *Queue[T]) Move(grant Grant, groupKey any) Grant {
 // CheckQueueSize applies rule 5. After an error the caller refuses request, and otherwise calls Enqueue. The two are
 // separate so that the caller copies no request that is refused.
 func (q *Queue[T]) CheckQueueSize(request Request) (err error) {
-	if q.isContendedWaitTooLong(request) {
-		q.root.throughput.addRefusalOnArrival(request.Cost)
-		return ErrWaitTooLong
-	}
-	token := q.tokens[request.Token]
-	if token == nil {
-		return nil
-	}
+	token := q.getToken(request.Token)
 	remainingSize := totalQueueFactor*q.maxQueueSize - (q.root.queuedSize - token.queuedSize)
 	maxQueueSize := min(q.maxQueueSize, remainingSize/4)
 	if token.queuedSize >= max(1, 2*maxQueueSize) {
 		return ErrQueueFull
 	}
-	group := token.children.findChild(request.Group)
+	group := token.children[request.Group]
 	if group == nil {
 		return nil
 	}
-	client := group.children.findChild(request.Client)
+	client := group.children[request.Client]
 	if client == nil {
 		return nil
 	}
@@ -212,17 +193,15 @@ func (q *Queue[T]) CheckQueueSize(request Request) (err error) {
 	default:
 		return nil
 	}
-	group.throughput.addRefusalOnArrival(request.Cost)
+	group.throughput.offeredCost += request.Cost
+	group.throughput.refusedCost += request.Cost
 	return err
 }
 
 // HasOverdueRequest reports whether the client of key waits in a group with a request that expired before limit.
 func (q *Queue[T]) HasOverdueRequest(key Key, limit time.Duration) bool {
-	var group *owner
-	if token := q.tokens[key.Token]; token != nil {
-		group = token.children.findChild(key.Group)
-	}
-	if group == nil || group.children.findChild(key.Client) == nil {
+	group := q.getToken(key.Token).children[key.Group]
+	if group == nil || group.children[key.Client] == nil {
 		return false
 	}
 	expiryTime := group.expiries[0].time // It is 0 for a resumed request.
@@ -237,11 +216,7 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	if group.queuedSize == 0 {
 		group.throughput = throughputMeter{}
 	}
-	if !q.IsContended() {
-		q.root.throughput = throughputMeter{}
-	}
 	group.throughput.offeredCost += request.Cost
-	q.root.throughput.offeredCost += request.Cost
 	waiter := &Waiter[T]{Value: value, client: client, cost: request.Cost, size: request.Size, arrivalTime: now}
 	waiter.element = client.waiting.PushBack(waiter)
 	waiter.arrival = group.arrivals.PushBack(waiter)
@@ -256,7 +231,6 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 		o.queuedCost += waiter.cost
 	}
 	q.root.queuedSize += waiter.size
-	q.root.queuedCost += waiter.cost
 	if request.IsResumed {
 		client.waiting.MoveToFront(waiter.element)
 		group.arrivals.MoveToFront(waiter.arrival)
@@ -283,16 +257,13 @@ func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 	}
 	waiter := selectClient[T](now, group).waiting.Front().Value.(*Waiter[T])
 	expiryTime := q.expiries[waiter.heapIndex].time
-	maxWait := expiryTime - waiter.arrivalTime
-	if now+group.predictFinishTime(maxWait) >= expiryTime ||
-		q.IsContended() && now+q.root.predictFinishTime(maxWait) >= expiryTime {
+	if now+group.predictFinishTime(expiryTime-waiter.arrivalTime) >= expiryTime {
 		return q.expireWaiter(now, waiter)
 	}
 	group.parent.waiting.MoveToBack(group.element)
 	q.root.waiting.MoveToBack(group.parent.element)
 	group.addCost(waiter.cost)
 	group.throughput.addAdmission(now, waiter.cost)
-	q.root.throughput.addAdmission(now, waiter.cost)
 	waiter.Grant = Grant{group, waiter.cost}
 	waiter.WaitTime = now - waiter.arrivalTime
 	q.Remove(waiter)
@@ -301,7 +272,6 @@ func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 
 func (q *Queue[T]) expireWaiter(now time.Duration, waiter *Waiter[T]) *Waiter[T] {
 	waiter.client.parent.throughput.refusedCost += waiter.cost
-	q.root.throughput.refusedCost += waiter.cost
 	waiter.WaitTime = now - waiter.arrivalTime
 	q.Remove(waiter)
 	return waiter
@@ -340,7 +310,6 @@ func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
 		}
 	}
 	q.root.queuedSize -= waiter.size
-	q.root.queuedCost -= waiter.cost
 	q.pruneOwner(client)
 	q.pruneOwner(group)
 	return true
@@ -362,18 +331,13 @@ func (q *Queue[T]) GetHeldCost() int { return q.root.heldCost }
 
 // GetBlockingGroups returns the Key.Group of each group that holds or awaits capacity for which another group
 // waits. Other tokens count only while the whole capacity is held, because each token has its own part until then.
-// Beyond maxScannedTokenCount tokens, each call covers a random part of them.
 func (q *Queue[T]) GetBlockingGroups() (keys []any) {
 	isExhausted := q.root.heldCost >= q.capacity && len(q.expiries) > 0
-	scannedCount := 0
 	for _, token := range q.tokens {
-		if scannedCount++; scannedCount > maxScannedTokenCount {
-			break
-		}
-		for group := range token.children.iterateChildren {
+		for key, group := range token.children {
 			otherWaitingCount := token.waiting.Len() - min(group.queuedSize, 1)
 			if isExhausted || otherWaitingCount > 0 {
-				keys = append(keys, group.key)
+				keys = append(keys, key)
 			}
 		}
 	}
@@ -389,9 +353,6 @@ func (q *Queue[T]) hasCapacity(token *owner, groupCost int) bool {
 
 // findNextGroup returns nil if there is no capacity for any waiting request.
 func (q *Queue[T]) findNextGroup() *owner {
-	if q.root.heldCost >= q.capacity {
-		return nil // Otherwise the loop skips only tokens that hold capacity, however many wait.
-	}
 	for element := q.root.waiting.Front(); element != nil; element = element.Next() {
 		if group := q.findAdmissibleGroup(element.Value.(*owner)); group != nil {
 			return group
@@ -415,50 +376,38 @@ func (q *Queue[T]) findAdmissibleGroup(token *owner) *owner {
 func (q *Queue[T]) getToken(name string) *owner {
 	token := q.tokens[name]
 	if token == nil {
-		token = q.newOwner()
-		token.name, token.parent = name, &q.root
+		token = &owner{parent: &q.root}
 		q.tokens[name] = token
 	}
 	return token
 }
 
-// newOwner reuses pruned owners, because on a healthy node nearly every request creates a group.
-func (q *Queue[T]) newOwner() (o *owner) {
-	if last := len(q.spareOwners) - 1; last >= 0 {
-		o, q.spareOwners = q.spareOwners[last], q.spareOwners[:last]
-		return o
-	}
-	return new(owner)
-}
-
+// getChild reuses pruned owners, because on a healthy node nearly every request creates a group.
 func (q *Queue[T]) getChild(parent *owner, key any) *owner {
-	child := parent.children.findChild(key)
+	child := parent.children[key]
 	if child != nil {
 		return child
 	}
-	child = q.newOwner()
+	if last := len(q.spareOwners) - 1; last >= 0 {
+		child, q.spareOwners = q.spareOwners[last], q.spareOwners[:last]
+	} else {
+		child = new(owner)
+	}
+	if parent.children == nil {
+		parent.children = map[any]*owner{}
+	}
 	child.key, child.parent = key, parent
-	parent.children.addChild(child)
+	parent.children[key] = child
 	return child
 }
 
-// pruneOwner removes a group or client that neither holds capacity nor waits, and with its last group a token.
+// pruneOwner removes a group or client that neither holds capacity nor waits.
 func (q *Queue[T]) pruneOwner(o *owner) {
-	if o.heldCost != 0 || o.queuedSize != 0 {
-		return
+	if o.heldCost == 0 && o.queuedSize == 0 {
+		delete(o.parent.children, o.key)
+		*o = owner{}
+		q.spareOwners = append(q.spareOwners, o)
 	}
-	parent := o.parent
-	parent.children.removeChild(o)
-	q.recycleOwner(o)
-	if parent.parent == &q.root && parent.children.isEmpty() && len(q.tokens) > maxIdleTokenCount {
-		delete(q.tokens, parent.name)
-		q.recycleOwner(parent)
-	}
-}
-
-func (q *Queue[T]) recycleOwner(o *owner) {
-	*o = owner{children: o.children}
-	q.spareOwners = append(q.spareOwners, o)
 }
 
 // selectClient applies rule 3 to group.
@@ -497,7 +446,7 @@ func isNearExpiry(now, arrivalTime, expiryTime time.Duration) bool {
 	return now+getMaxExecutionTime(arrivalTime, expiryTime) >= expiryTime
 }
 
-// predictFinishTime returns by how much rule 4 advances the expiry of a request of o, a group or the root.
+// predictFinishTime returns by how much rule 4 advances the expiry of a request of the group o.
 func (o *owner) predictFinishTime(maxWait time.Duration) time.Duration {
 	executionTime := o.throughput.estimateDuration(o.heldCost)
 	if o.throughput.longestWait >= maxWait {

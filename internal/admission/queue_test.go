@@ -3,7 +3,6 @@ package admission
 import (
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 )
@@ -134,17 +133,6 @@ func TestGroupBlocksOnlyOtherGroups(t *testing.T) {
 	}
 }
 
-func TestScanOfManyWaitingTokensIsBounded(t *testing.T) {
-	q := NewQueue[string](10, 50)
-	q.TryAcquire(Key{Token: "holder"}, 10)
-	for index := range 2 * maxScannedTokenCount {
-		q.Enqueue(0, Request{Key: Key{Token: string(rune(index))}, Cost: 1, Size: 1, Timeout: time.Second}, "")
-	}
-	if count := len(q.GetBlockingGroups()); count != maxScannedTokenCount || q.CanAdmit() {
-		t.Errorf("%d blocking groups, expected %d; CanAdmit = %t", count, maxScannedTokenCount, q.CanAdmit())
-	}
-}
-
 func TestRandomOperationsKeepTheBoundAndLeaveNoState(t *testing.T) {
 	const capacity, maxCost = 200, 20
 	random, q := rand.New(rand.NewPCG(1, 2)), NewQueue[string](capacity, 50)
@@ -182,7 +170,7 @@ func TestRandomOperationsKeepTheBoundAndLeaveNoState(t *testing.T) {
 	}
 	dequeueAll(q, 0)
 	for name, token := range q.tokens {
-		if !token.children.isEmpty() || token.heldCost != 0 || token.queuedSize != 0 || token.queuedCost != 0 {
+		if len(token.children) > 0 || token.heldCost != 0 || token.queuedSize != 0 || token.queuedCost != 0 {
 			t.Errorf("token %s is left with %+v", name, token)
 		}
 	}
@@ -283,17 +271,5 @@ func TestQuietClientKeepsItsTurnBesideUrgentQueue(t *testing.T) {
 		if !quiet.Grant.IsHeld() {
 			t.Errorf("the quiet request with timeout %v still waits after %d admissions", quietTimeout, admissionCount)
 		}
-	}
-}
-
-func BenchmarkAdmissionOfManyTokens(b *testing.B) {
-	q, grants := NewQueue[string](1<<30, 1), make([]Grant, 256)
-	tokens := make([]string, 100_000)
-	for index := range tokens {
-		tokens[index] = "tenant-" + strconv.Itoa(index)
-	}
-	for index := 0; b.Loop(); index++ {
-		q.Release(grants[index%len(grants)])
-		grants[index%len(grants)], _ = q.TryAcquire(Key{Token: tokens[index%len(tokens)], Group: index % 16}, 1)
 	}
 }

@@ -62,11 +62,6 @@ func (m *throughputMeter) addAdmission(now time.Duration, cost int) {
 	}
 }
 
-func (m *throughputMeter) addRefusalOnArrival(cost int) {
-	m.offeredCost += cost
-	m.refusedCost += cost
-}
-
 // isOverloaded reports whether a third of the requests were refused in one period, and at least a third of the load has
 // been in excess in every later one.
 func (m *throughputMeter) isOverloaded() bool {

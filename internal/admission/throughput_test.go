@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"strconv"
 	"testing"
 	"time"
 )
@@ -15,8 +14,6 @@ type partitionModel struct {
 	now     time.Duration
 	// clientIndex cycles through 100 clients.
 	clientIndex int
-	// tokenCount, unless it is 0, is the number of tokens through which tokenIndex cycles.
-	tokenCount, tokenIndex int
 }
 
 type modelResult struct {
@@ -38,10 +35,6 @@ func (m *partitionModel) runLoad(duration time.Duration, offeredCount, capacity 
 		for range offeredCount {
 			m.clientIndex = (m.clientIndex + 1) % 100
 			request := newModelRequest(m.clientIndex, modelTimeout)
-			if m.tokenCount > 0 {
-				m.tokenIndex = (m.tokenIndex + 1) % m.tokenCount
-				request.Token = strconv.Itoa(m.tokenIndex)
-			}
 			if m.queue.CheckQueueSize(request) != nil {
 				result.refusedOnArrivalCount++
 				continue

@@ -59,12 +59,6 @@ func (s *adminServer) FinalizeUpgrade(
 	return s.agent.upgrader.FinalizeUpgrade(ctx, request)
 }
 
-func (s *adminServer) EnableRoutingKeys(
-	ctx context.Context, request *pb.EnableRoutingKeysRequest,
-) (*pb.EnableRoutingKeysResponse, error) {
-	return s.agent.upgrader.EnableRoutingKeys(ctx, request)
-}
-
 // requireMap returns the node's map, or an error if it has none.
 func (a *Agent) requireMap() (*clustermap.Map, error) {
 	if !a.HasMap() {

@@ -27,7 +27,6 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
-	"github.com/qcommit/qcommit/internal/controller/tenants"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
@@ -54,14 +53,13 @@ const (
 type Partitions interface {
 	GetReports() []partition.Report
 	RequestSplit(firstHash uint64, depth uint32)
-	FollowRoutingKeys(target *clustermap.Group)
 	GetBufferUsage() buffer.Usage
 	GetDiskStatus() *pb.DiskStatus
 	SuspendWrites(duration time.Duration)
 	SetFlushesSuspended(isSuspended bool)
-	// GetLastPublication and SetClusterPublication are called outside the event loops.
-	GetLastPublication() (manifestKey, newIndexKey string)
-	SetClusterPublication(manifestKey, newIndexKey string)
+	// GetLastManifestKey and SetClusterManifestKey may be called by any task.
+	GetLastManifestKey() string
+	SetClusterManifestKey(key string)
 	IsManifestStored(firstHash uint64) bool
 	HasUnflushedWrites() bool
 	ListPendingManifests() []*format.Manifest
@@ -82,7 +80,7 @@ type AgentOptions struct {
 	Host       *shard.Set
 	Partitions Partitions
 	// ReadIndexPages reads a local index file for another replica.
-	ReadIndexPages func(file *formatpb.IndexFile, offset int64, isRoutine bool) ([]byte, error)
+	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
 	// ReadCachedCommits reads the disk cache for another replica.
 	ReadCachedCommits commitcache.ReadFunc
 	// MeasureCPU, unless it is nil, returns the used fraction of the available CPU time since its last call.
@@ -110,8 +108,6 @@ type AgentOptions struct {
 	Settings      *clustersettings.Current
 	ApplySettings func(*pb.ClusterSettings)
 	SettingFlags  *controllerpb.SettingFlags
-	// TenantMinimumSignal is tenants.Options.MinimumSignal.
-	TenantMinimumSignal sched.Signal
 	// Guard is Store, but fails unless the bucket belongs to the node's cluster.
 	Guard *ownership.Guard
 	// RefusesConnection reports whether the host of address is up and has no listener on its port.
@@ -136,7 +132,6 @@ type Agent struct {
 	peerReader *PeerReader
 	voters     *LocalVoters
 	status     *statusCollector
-	tenants    *tenants.Service
 	// signal wakes the agent's task.
 	signal sched.Signal
 
@@ -176,7 +171,6 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	a.createLocalParts()
 	a.createParts()
 	a.createChannelUsers()
-	a.tenants = newTenantService(a)
 	a.erasure.loadPendingErasure(a.options.Log.GetMetadata(pendingErasureKey))
 	a.bucket.loadBucketState()
 	a.clusterID.Store(options.Host.ClusterID())
@@ -193,7 +187,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(a.options.Runtime, 0)
 	for _, task := range []func(context.Context) error{
 		a.runMembership, a.runMapWriter, a.settingsUploader.runUploads, a.ownership.RunStorePoller,
-		a.ownership.VerifySharedStore, a.tenants.Run,
+		a.ownership.VerifySharedStore,
 	} {
 		tasks.Go(func() error {
 			err := task(ctx)
@@ -282,9 +276,6 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.reporter.handleReportReply(message.FromAddress, content.ReportReply)
 			a.bucket.followBucketState(content.ReportReply)
 			a.erasure.handleReportReply(content.ReportReply)
-			a.options.Host.Tenants().RaiseMinimumVersion(content.ReportReply.GetMinimumTenantVersion())
-		case *controllerpb.ControlMessage_TenantRequest:
-			a.tenants.HandleRequest(ctx, tasks, message)
 		case *controllerpb.ControlMessage_JoinRequest:
 			a.reporter.joinRequesterAddress = message.FromAddress
 			a.joiner.HandleJoinRequest(content.JoinRequest.GetClusterId(), message.FromAddress)

@@ -38,22 +38,19 @@ func (o *observations) getBucketState(clusterMap *clustermap.Map) controllerpb.B
 	return state
 }
 
-// exchangeLastPublication must precede the recording of report. It returns "" while the manifest's partition has no
+// exchangeLastManifestKey must precede the recording of report. It returns "" while the manifest's partition has no
 // leader, because nothing would publish it again after a loss, and all flushes would wait.
-func (l *leader) exchangeLastPublication(report *controllerpb.NodeReport) (manifestKey, indexKey string) {
-	key, previous := report.LastManifestKey, l.observations.GetNodeReport(report.Node.Id)
-	if key != "" && key != previous.GetLastManifestKey() {
-		l.lastManifestKey, l.lastIndexKey = key, report.LastIndexKey
-		if previous == nil {
-			l.lastIndexKey = ""
-		}
+func (l *leader) exchangeLastManifestKey(report *controllerpb.NodeReport) string {
+	key := report.LastManifestKey
+	if key != "" && key != l.observations.GetNodeReport(report.Node.Id).GetLastManifestKey() {
+		l.lastManifestKey = key
 	}
 	id, isValid := format.ParseManifestKey(l.lastManifestKey)
 	group := l.clusterMap.GetGroup(id.Range.First)
 	if !isValid || group == nil || l.observations.GetLeaderReport(group) == nil {
-		return "", ""
+		return ""
 	}
-	return l.lastManifestKey, l.lastIndexKey
+	return l.lastManifestKey
 }
 
 // bucketFollower suspends the node's flushes until its store is known to be current. It belongs to the agent's task.
@@ -84,7 +81,7 @@ func (f *bucketFollower) loadBucketState() {
 // followBucketState applies the state in a reply of the controller leader.
 func (f *bucketFollower) followBucketState(reply *controllerpb.ReportReply) {
 	if reply.HintEpoch != 0 {
-		f.partitions.SetClusterPublication(reply.LastManifestKey, reply.LastIndexKey)
+		f.partitions.SetClusterManifestKey(reply.LastManifestKey)
 	}
 	switch {
 	case reply.BucketState == controllerpb.BucketState_BUCKET_OUTDATED:

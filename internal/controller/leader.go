@@ -59,10 +59,8 @@ type leader struct {
 	leaderships  leaderships
 	requests     []pendingRequest
 	bucketState  controllerpb.BucketState
-
-	routingKeyAttempt routingKeyAttempt
-	// lastManifestKey and lastIndexKey describe the last publication that a node has reported.
-	lastManifestKey, lastIndexKey string
+	// lastManifestKey is the last publication that a node has reported.
+	lastManifestKey string
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
 	// waitingLearners holds, by replica ID, the learners that wait for a snapshot or for entries.
@@ -134,7 +132,7 @@ func describeTargets(clusterMap *clustermap.Map, group *clustermap.Group) (descr
 // recordReport notes a node's report and completes the reply.
 func (l *leader) recordReport(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
 	l.metrics.reports.Inc()
-	reply.LastManifestKey, reply.LastIndexKey = l.exchangeLastPublication(report)
+	reply.LastManifestKey = l.exchangeLastManifestKey(report)
 	reply.Challenge = l.recordContact(report)
 	reply.HasRecordedErasureHolders = l.erasure.hasRecordedHolders
 	l.addHints(report, reply)
@@ -172,7 +170,6 @@ func (l *leader) takeStep() {
 	l.updateHints()
 	l.reconcileSettings(draft)
 	draft.AdvanceFormatVersion(l.observations)
-	l.advanceRoutingKeys(draft, now)
 	l.serveRequests(draft, now)
 	l.updateSlowNodes(draft, now)
 	l.redirectStalledMoves(draft, now)

@@ -78,7 +78,6 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 		if clusterMap != previousMap {
 			a.local.applyNodes(clusterMap)
 		}
-		a.local.partitions.FollowRoutingKeys(clusterMap.GetGroup(GroupID))
 		for _, group := range a.options.Host.Groups() {
 			a.local.applyRecord(clusterMap, group, successions[group.ID()])
 		}
@@ -236,8 +235,6 @@ func (r *localReplicas) completeReports(snapshots []replicaSnapshot) (reports []
 		}
 		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
 		report.IsBucketUnchecked = !source.HasCheckedBucket
-		report.HasRoutingKeys, report.RoutingKeyStep = source.HasRoutingKeys, source.RoutingKeyStep
-		report.RefusedRoutingKeyStep = source.RefusedRoutingKeyStep
 		report.PublishedVersion = source.PublishedVersion
 		report.HasAncestorObjects = source.HasAncestorObjects
 		if oldest := source.OldestAncestor; oldest != nil {
@@ -245,9 +242,6 @@ func (r *localReplicas) completeReports(snapshots []replicaSnapshot) (reports []
 		}
 		report.StoreError, report.IsLoadIndivisible = source.LastStoreError, source.IsLoadIndivisible
 		health := source.Maintenance
-		if removalTime := health.HistoryRemovalTime; removalTime != 0 {
-			report.HistoryErasureAgeMs = max(1, r.runtime.Now().Sub(time.UnixMicro(removalTime)).Milliseconds())
-		}
 		report.Damage, report.ScrubError = health.Damage, health.ScrubError
 		report.CompactionError, report.CollectionError = health.CompactionError, health.CollectionError
 	}

@@ -83,8 +83,7 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 	a.observeDeparture(clusterMap)
 	age := a.erasure.getPendingAge(a.options.Runtime.Elapsed(), a.options.Runtime.Now())
 	for _, report := range a.local.groups {
-		age = max(age, time.Duration(report.Usage.GetOldestPendingErasureAgeMs())*time.Millisecond,
-			time.Duration(report.HistoryErasureAgeMs)*time.Millisecond)
+		age = max(age, time.Duration(report.Usage.GetOldestPendingErasureAgeMs())*time.Millisecond)
 	}
 	if a.leader != nil {
 		age = max(age, status.GetRecordedErasureAge(clusterMap, a.leader.getClusterTime()))

@@ -1,11 +1,7 @@
 package controller
 
 import (
-	"cmp"
-	"fmt"
-
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/replication"
 )
 
@@ -16,7 +12,6 @@ const checkpointInterval = 64
 type machineState struct {
 	machine    *stateMachine
 	clusterMap *clustermap.Map
-	tenantHead *controllerpb.TenantHead
 	// leaderTerm is 0 unless the replica leads.
 	leaderTerm uint64
 }
@@ -31,9 +26,6 @@ type stateMachine struct {
 	clusterMap                     *clustermap.Map
 	leaderTerm                     uint64
 	checkpointIndex, proposedIndex uint64
-
-	tenantHead        *controllerpb.TenantHead
-	proposedHeadIndex uint64
 }
 
 // NewStateMachine returns the state machine of the group with ID GroupID.
@@ -42,34 +34,26 @@ func (a *Agent) NewStateMachine(group *replication.Group) replication.StateMachi
 }
 
 func (m *stateMachine) Restore(index uint64, state []byte) error {
-	m.clusterMap, m.tenantHead, m.checkpointIndex = &clustermap.Map{}, nil, index
+	m.clusterMap, m.checkpointIndex = &clustermap.Map{}, index
 	return m.Apply(index, state)
 }
 
 func (m *stateMachine) Apply(index uint64, data []byte) error {
-	update := &controllerpb.MapUpdate{}
-	if err := clustermap.DecodeRecord(data, update); err != nil {
-		return fmt.Errorf("cluster map: %w", err)
+	next, err := m.clusterMap.ApplyEncodedUpdate(data)
+	if err != nil {
+		return err
 	}
-	if update.TenantHead == nil || update.Version != 0 {
-		next, err := m.clusterMap.ApplyUpdate(update)
-		if err != nil {
-			return err
-		}
-		m.clusterMap = next
-	}
-	m.tenantHead = cmp.Or(update.TenantHead, m.tenantHead)
+	m.clusterMap = next
 	if index >= m.checkpointIndex+checkpointInterval {
-		checkpoint := m.clusterMap.GetUpdate(0, 0)
-		m.checkpointIndex, checkpoint.TenantHead = index, m.tenantHead
-		m.group.Checkpoint(index, clustermap.EncodeRecord(checkpoint))
+		m.checkpointIndex = index
+		m.group.Checkpoint(index, next.Encode())
 	}
 	m.publishState()
 	return nil
 }
 
 func (m *stateMachine) SetLeading(isLeading bool) {
-	m.leaderTerm, m.proposedIndex, m.proposedHeadIndex = 0, 0, 0
+	m.leaderTerm, m.proposedIndex = 0, 0
 	if isLeading {
 		m.leaderTerm = m.group.Term()
 	}
@@ -83,10 +67,7 @@ func (m *stateMachine) IsReady() bool { return m.clusterMap.Version != 0 }
 func (m *stateMachine) Close() {}
 
 func (m *stateMachine) publishState() {
-	m.agent.machineState.Store(&machineState{
-		machine: m, clusterMap: m.clusterMap, tenantHead: m.tenantHead, leaderTerm: m.leaderTerm,
-	})
-	m.agent.tenants.Wake()
+	m.agent.machineState.Store(&machineState{machine: m, clusterMap: m.clusterMap, leaderTerm: m.leaderTerm})
 	m.agent.signal.Notify()
 	m.agent.settingsUploader.signal.Notify()
 }

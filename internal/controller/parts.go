@@ -47,11 +47,7 @@ func (a *Agent) createParts() {
 	})
 	a.ownership = ownership.NewMonitor(options.Guard, a.endpoint, ownership.MonitorOptions{
 		NodeID: a.nodeID, Address: options.Address, Seeds: options.Seeds, RefusesConnection: options.RefusesConnection,
-		GetClusterID: a.clusterID.Load, GetMap: a.getMap,
-		IsControllerLeader: func() bool {
-			state := a.machineState.Load()
-			return state != nil && state.leaderTerm != 0
-		},
+		GetClusterID: a.clusterID.Load, GetMap: a.getMap, IsControllerLeader: a.isControllerLeader,
 		HasControllerContact: func() bool { return a.view.Load().controllerAddress != "" },
 	})
 	node := bootstrap.LocalNode{

@@ -30,18 +30,16 @@ type PeerReader struct {
 	address           string
 	endpoint          *channel.Endpoint
 	views             *viewStore
-	readIndexPages    func(file *formatpb.IndexFile, offset int64, isRoutine bool) ([]byte, error)
+	readIndexPages    func(file *formatpb.IndexFile, offset int64) ([]byte, error)
 	readCachedCommits commitcache.ReadFunc
 	readCount         atomic.Int32
 }
 
 // FetchIndexPages returns stored pages of an index file from the first other replica that has them.
-func (r *PeerReader) FetchIndexPages(
-	ctx context.Context, file *formatpb.IndexFile, offset int64, isRoutine bool,
-) ([]byte, error) {
+func (r *PeerReader) FetchIndexPages(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
 	response, err := r.callPeers(ctx, keyspace.GetRange(file), &message{
 		Content: &controllerpb.ControlMessage_ReadIndexPages{
-			ReadIndexPages: &controllerpb.IndexPagesRequest{File: file, Offset: offset, IsRoutine: isRoutine},
+			ReadIndexPages: &controllerpb.IndexPagesRequest{File: file, Offset: offset},
 		},
 	})
 	return response.GetIndexPages(), err
@@ -51,7 +49,7 @@ func (r *PeerReader) FetchIndexPages(
 func (r *PeerReader) FetchCachedCommits(
 	ctx context.Context, sessionID string, rewriteVersion, low, high uint64,
 ) (commits []format.Commit, err error) {
-	hash := uint64(keyspace.GetScheme(r.views.getMap()).GetRoutingHash(sessionID))
+	hash := uint64(keyspace.HashSessionID(sessionID))
 	response, err := r.callPeers(ctx, keyspace.Range{First: hash, Last: hash}, &message{
 		Content: &controllerpb.ControlMessage_ReadCachedCommits{ReadCachedCommits: &controllerpb.CachedCommitsRequest{
 			SessionId: []byte(sessionID), RewriteVersion: rewriteVersion, LowIndex: low, HighIndex: high,
@@ -126,7 +124,7 @@ func (r *PeerReader) handlePeerRead(ctx context.Context, tasks *sched.Group, req
 
 func (r *PeerReader) readForPeer(ctx context.Context, request *message) (*message, error) {
 	if content := request.GetReadIndexPages(); content != nil {
-		pages, err := r.readIndexPages(content.File, content.Offset, content.IsRoutine)
+		pages, err := r.readIndexPages(content.File, content.Offset)
 		return &message{Content: &controllerpb.ControlMessage_IndexPages{IndexPages: pages}}, err
 	}
 	content, cached := request.GetReadCachedCommits(), &controllerpb.CachedCommits{}

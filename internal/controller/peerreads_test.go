@@ -12,7 +12,7 @@ import (
 func TestConcurrentReadsOfIndexPagesAreBounded(t *testing.T) {
 	var readCount atomic.Int64
 	reader, tasks, released := &PeerReader{}, sched.NewGroup(sched.NewSystemRuntime(), 0), make(chan struct{})
-	reader.readIndexPages = func(*formatpb.IndexFile, int64, bool) ([]byte, error) {
+	reader.readIndexPages = func(*formatpb.IndexFile, int64) ([]byte, error) {
 		readCount.Add(1)
 		<-released
 		return nil, nil

@@ -53,7 +53,7 @@ func (v *LocalVoters) CheckReplicas() error {
 		return errors.New("the node has no replica and no contact with the controller")
 	}
 	for _, record := range v.views.getMap().Groups {
-		if !slices.Contains(record.TargetNodeIds, v.nodeID) || v.isExempt(record.FirstHash) {
+		if !slices.Contains(record.TargetNodeIds, v.nodeID) {
 			continue
 		}
 		isRequired := lacksVoters(record) || slices.Contains(listVoters(record.Membership), v.nodeID)
@@ -73,7 +73,7 @@ func checkVotingGroup(group *replication.Group) error {
 	switch reason := group.GetStatus().WaitReason; {
 	case reason != "":
 		return errors.New(reason)
-	case group.Leader() == nil && group.ID() != GroupID:
+	case group.Leader() == nil:
 		return errors.New("this node knows of no leader")
 	case group.GetVoterCount() == 1:
 		return errors.New("a single voter accepts no write")
@@ -81,17 +81,10 @@ func checkVotingGroup(group *replication.Group) error {
 	return nil
 }
 
-// isExempt reports whether groupID is the controller and has no known leader. Commits and reads do not depend on
-// it, so its voters must not leave a load balancer. CheckStop still examines it.
-func (v *LocalVoters) isExempt(groupID uint64) bool {
-	return groupID == GroupID && v.views.view.Load().controllerAddress == ""
-}
-
-// ListVotingGroups returns the local replicas that are voters, except for an exempt one. It runs on the event loop.
+// ListVotingGroups returns the local replicas that are voters. It runs on the event loop.
 func (v *LocalVoters) ListVotingGroups() []*replication.Group {
 	return slices.DeleteFunc(slices.Clone(v.host.Groups()), func(group *replication.Group) bool {
-		return v.isExempt(group.ID()) ||
-			!slices.Contains(listVoters(group.Membership()), v.nodeID) || group.GetStatus().HasLeftGroup
+		return !slices.Contains(listVoters(group.Membership()), v.nodeID) || group.GetStatus().HasLeftGroup
 	})
 }
 

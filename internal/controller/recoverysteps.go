@@ -56,7 +56,6 @@ type recoveryExecutor struct {
 // handleForceGroups answers once the forced memberships are durable.
 func (r *recoveryExecutor) handleForceGroups(request *message) {
 	host, loss := r.host, request.GetForceGroups()
-	host.Tenants().RaiseMinimumVersion(loss.GetMinimumTenantVersion())
 	host.Post(func() {
 		for _, nodeID := range loss.NodeIds {
 			host.NodeState().MarkNodeRemoved(nodeID)

@@ -275,10 +275,7 @@ func TestRecoverRefusesSurvivorOlderThanBucket(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		c.machines[0].kill()
 		c.commitToSessions()
-		c.sleep(5 * time.Second) // The reports show the commits.
-		c.waitForStatus("the flush of all commits", time.Minute, func(status *pb.ClusterStatus) bool {
-			return status.GetTotal().GetOldestUnflushedAgeMs() == 0
-		})
+		c.sleep(15 * time.Second)
 		c.machines[1].kill()
 		c.machines[2].kill()
 		c.machines[0].start()

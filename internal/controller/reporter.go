@@ -58,7 +58,6 @@ func (a *Agent) describeNode() *clustermap.Node {
 
 func (a *Agent) newReportMessage() *message {
 	clusterMap := a.getMap()
-	manifestKey, indexKey := a.options.Partitions.GetLastPublication()
 	report := a.erasure.describeErasure(&controllerpb.NodeReport{
 		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill, Latency: a.local.latency,
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.joiner.GetOldLogs().AbandonedNames,
@@ -66,7 +65,7 @@ func (a *Agent) newReportMessage() *message {
 		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
 		Utilization: a.local.utilization.value, Disk: a.local.disk,
-		LastManifestKey: manifestKey, LastIndexKey: indexKey,
+		LastManifestKey:        a.options.Partitions.GetLastManifestKey(),
 		IsStoreUnconfirmed:     !a.options.Guard.IsStoreConfirmed(),
 		SupportedFormatVersion: uint32(a.options.Formats.GetSupportedVersion()),
 		PreparedFormatVersion:  uint32(a.options.Formats.GetPreparedVersion()),
@@ -185,7 +184,7 @@ func (l *leader) announceLeadership() {
 }
 
 func (a *Agent) newReportReply(report *controllerpb.NodeReport) *controllerpb.ReportReply {
-	reply := &controllerpb.ReportReply{MinimumTenantVersion: a.options.Host.Tenants().GetMinimumVersion()}
+	reply := &controllerpb.ReportReply{}
 	if clusterMap := a.getMap(); clusterMap.IsNewerThan(report.MapEpoch, report.MapVersion) {
 		reply.Update = clusterMap.GetUpdate(report.MapEpoch, report.MapVersion)
 	}

@@ -63,8 +63,6 @@ func (l *leader) serveRequests(draft *clustermap.Draft, now time.Duration) {
 			response = l.serveLoss(draft, content.RecordLoss)
 		case *controllerpb.ControlMessage_FinalizeUpgrade:
 			response = l.serveFinalization(draft, content.FinalizeUpgrade)
-		case *controllerpb.ControlMessage_EnableRoutingKeys:
-			response = l.serveRoutingKeys(draft, content.EnableRoutingKeys)
 		default:
 			response = channel.NewErrorResponse(codes.Unimplemented, "node %s does not support this request", l.address)
 		}

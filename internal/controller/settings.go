@@ -126,10 +126,6 @@ func (l *leader) serveSettingsChange(draft *clustermap.Draft, request *pb.Change
 		return channel.NewErrorResponse(codes.FailedPrecondition,
 			"this change would also remove the buffer limit and the index limit, and is_limit_removal_confirmed is "+
 				"false; use the qcommit command of the nodes' version")
-	case committed.HistoryWindowMs != nil && requested.HistoryWindowMs == nil && !request.IsHistoryWindowResetConfirmed:
-		return channel.NewErrorResponse(codes.FailedPrecondition,
-			"this change would also reset the history window, and is_history_window_reset_confirmed is false; "+
-				"use the qcommit command of the nodes' version")
 	case clustersettings.IsRetentionShorter(newRetention, oldRetention) && !request.IsDeletionConfirmed:
 		return channel.NewErrorResponse(codes.FailedPrecondition,
 			"a retention of %s deletes sessions that the cluster now keeps, and is_deletion_confirmed is false",

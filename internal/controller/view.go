@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -33,8 +32,6 @@ func (a *Agent) GetRoutes() *pb.Routes {
 	if clusterID := a.clusterID.Load(); routes == nil || routes.ClusterId != clusterID {
 		routes = current.buildRoutes()
 		routes.ClusterId, routes.OriginId = clusterID, a.GetOriginID()
-		_, formatVersion := current.clusterMap.GetFormatVersions()
-		routes.AcceptsRequestTokens = formatVersion >= clusterformat.TenantTable
 		current.routes.Store(routes)
 	}
 	return routes
@@ -89,6 +86,11 @@ func (v *view) buildRoutes() *pb.Routes {
 		routes.Routes = append(routes.Routes, route)
 	}
 	return routes
+}
+
+func (a *Agent) isControllerLeader() bool {
+	state := a.machineState.Load()
+	return state != nil && state.leaderTerm != 0
 }
 
 // GetOriginID returns the ID of the cluster that created the data, which every restore keeps. It is 0 before

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -36,21 +35,14 @@ func checkQuery(principal *security.Principal, request any) *pb.Error {
 	case *pb.DeletePrefixRequest:
 		return cmp.Or(backend.ValidateDeletePrefix(request),
 			principal.AuthorizeSessions(security.RoleReadWrite, "prefix", request.Prefix))
-	case *pb.IssueTokenRequest, *pb.RevokeTokenRequest, *pb.ListTokensRequest:
-		return principal.AuthorizeCluster(security.RoleAdmin)
 	case *pb.FlushRequest:
 		if request.SessionId == "" {
 			return principal.AuthorizeCluster(security.RoleReadWrite)
 		}
 		return checkSession(principal, security.RoleReadWrite, request.SessionId)
 	case *pb.FlushPartitionRequest:
-		if request.SessionId != "" {
-			return cmp.Or(principal.AuthorizeRole(security.RoleReadWrite), backend.ValidateSessionID(request.SessionId))
-		}
-		// The request reveals nothing, and an SDK of release 0.4.0 flushes one session without naming it.
+		// An SDK flushes one session with this request, which names no session and reveals nothing.
 		return principal.AuthorizeRole(security.RoleReadWrite)
-	case *pb.SetPolicyRequest, *pb.GetPolicyRequest, *pb.GetUsageRequest, *pb.NodeQuery:
-		return checkPolicyQuery(principal, request)
 	default:
 		return backend.NewInvalidArgumentError("request type %T is not a query", request)
 	}
@@ -60,29 +52,14 @@ func checkSession(principal *security.Principal, role security.Role, sessionID s
 	return cmp.Or(principal.AuthorizeSessions(role, "session_id", sessionID), backend.ValidateSessionID(sessionID))
 }
 
-// reauthorize checks q against the current rights of its token. The node may have learned of a revocation only from the
-// barrier of q, and a long poll may have lost its access before the returned messages were committed.
+// reauthorize checks q against the current rights of its token. That of a long poll may have lost its access before
+// the returned messages were committed.
 func (q *query) reauthorize() *pb.Error {
-	config := q.caller.pipeline.Options.Security
-	if q.principal.IsNode() {
-		return nil
-	} else if config.Table.IsStale() {
-		return tenanttable.ErrStale
-	}
-	current, err := config.Reauthenticate(q.principal)
-	if err != nil || current == q.principal {
+	current, err := q.caller.pipeline.Options.Security.Reauthenticate(q.principal)
+	if err != nil {
 		return err
 	}
 	return checkQuery(current, q.operation)
-}
-
-// mayHaveEffect is true for a query whose result no later error may replace.
-func (q *query) mayHaveEffect() bool {
-	switch q.operation.(type) {
-	case *pb.DeletePrefixRequest, *pb.IssueTokenRequest, *pb.RevokeTokenRequest, *pb.SetPolicyRequest:
-		return true
-	}
-	return false
 }
 
 func (q *query) issueWatchTicket(request *pb.WatchTicketRequest) (message, error) {

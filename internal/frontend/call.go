@@ -35,7 +35,7 @@ type Call struct {
 
 // StartCall returns a Call that is charged to principal and connection. The caller must call Close.
 func (p *Pipeline) StartCall(protocol string, connection Connection, principal *security.Principal) *Call {
-	c, token := new(Call), p.Reporter.GetPrincipalToken(principal)
+	c, token := new(Call), p.Reporter.GetToken(principal.Name)
 	c.Caller = Caller{
 		pipeline: p, source: c, origin: report.Origin{Protocol: protocol, Token: token, Connection: connection},
 		connection: connection, queueClient: connection, hop: p.Limiter.Entry, forwarder: p.routers.entry,
@@ -101,7 +101,7 @@ func (c *Call) getTimeout() time.Duration {
 	switch operation := c.content.operation.(type) {
 	case *pb.ReadRequest:
 		return timeouts.ServerReadFactor*timeout + time.Duration(operation.WaitMs)*time.Millisecond
-	case *pb.FlushRequest, *pb.GetUsageRequest:
+	case *pb.FlushRequest:
 		return timeouts.ServerFlushFactor * timeout
 	}
 	return timeout

@@ -58,8 +58,7 @@ func findCommitID(operation message) *string {
 
 // retryAtLeader forwards the write after its attempt on this node has ended with localError.
 func (c *Call) retryAtLeader(localError *pb.Error) *pb.Response {
-	ctx, cancel := sched.WithTimeout(withToken(c.ctx, c.request.principal), c.pipeline.runtime,
-		c.request.getRemainingTime())
+	ctx, cancel := sched.WithTimeout(c.ctx, c.pipeline.runtime, c.request.getRemainingTime())
 	defer cancel()
 	refusal := c.chargeBodyToPartition(ctx, cancel)
 	mayHaveSucceeded := localError.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN

@@ -52,8 +52,6 @@ type Caller struct {
 	hop        *capacity.Hop
 	// forwarder is nil if requests for other leaders get NOT_LEADER.
 	forwarder *router.Router
-	// ignoresRoutingKeys is set for a stream whose client routes every session by its plain hash.
-	ignoresRoutingKeys bool
 	// queueClient is the admission.Key.Client of the requests that wait for execution.
 	queueClient any
 	// clientKey is the backend.Write.ClientKey of the caller's writes.
@@ -85,8 +83,7 @@ func (c *Caller) GetConnectionKey() admission.Key {
 // getPartitionGroup returns the admission.Key.Group of capacity whose release depends on the partition of sessionID.
 // Unlike a hash, an index below 256 needs no allocation. A split shifts it, which only regroups requests.
 func getPartitionGroup(routes *pb.Routes, sessionID string) int {
-	hash := keyspace.GetScheme(routes).GetRoutingHash(sessionID)
-	index, _ := slices.BinarySearchFunc(routes.GetRoutes(), uint64(hash),
+	index, _ := slices.BinarySearchFunc(routes.GetRoutes(), uint64(keyspace.HashSessionID(sessionID)),
 		func(route *pb.Route, hash uint64) int { return cmp.Compare(route.LastHash, hash) })
 	return index
 }

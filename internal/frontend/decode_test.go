@@ -40,8 +40,7 @@ func checkBatchDecoding(t rapid.TB, data []byte) {
 			continue
 		}
 		var request pb.Request
-		err := decodeRequest(field.value, &request, &pb.CommitRequest{SessionId: "previous"})
-		if err == nil && isValid && !proto.Equal(&request, expected.Requests[index]) {
+		if decodeRequest(field.value, &request) == nil && isValid && !proto.Equal(&request, expected.Requests[index]) {
 			t.Fatalf("request %d is %v, expected %v", index, &request, expected.Requests[index])
 		}
 		index++

@@ -11,7 +11,6 @@ import (
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/frontend/report"
 	"github.com/qcommit/qcommit/internal/frontend/routing"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/router"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -95,7 +94,7 @@ func (r *request) forwardWrite(content requestContent) {
 	if envelope.TimeoutMs > 0 {
 		envelope.TimeoutMs -= uint32(r.queueTime.Milliseconds()) // A request expires before this reaches 0.
 	}
-	envelope.TokenName = r.token.Name
+	envelope.TokenName = c.origin.Token.Name
 	forwarded.batch.retain()
 	handleResponse := func(response *pb.Response, err error) {
 		if err != nil {
@@ -105,8 +104,8 @@ func (r *request) forwardWrite(content requestContent) {
 		forwarded.batch.release()
 		c.pipeline.senders.startSenders()
 	}
-	ctx := backend.WithFirstSendTime(withToken(c.ctx, r.principal), content.firstSendTime)
-	if err := r.getForwarder().ForwardWrite(ctx, envelope, handleResponse); err != nil {
+	ctx := backend.WithFirstSendTime(c.ctx, content.firstSendTime)
+	if err := c.forwarder.ForwardWrite(ctx, envelope, handleResponse); err != nil {
 		handleResponse(nil, err)
 	}
 }
@@ -124,16 +123,13 @@ func (q *query) forward(ctx context.Context) (message, error) {
 	if err := q.caller.pipeline.startForwarding(); err != nil {
 		return nil, err
 	}
-	forwarder := q.getForwarder()
+	ctx, forwarder := backend.WithTokenName(ctx, q.token.Name), q.caller.forwarder
 	switch operation := q.operation.(type) {
 	case *pb.ReadRequest:
 		return q.forwardRead(ctx)
 	case *pb.FlushRequest:
 		return forwarder.Flush(ctx, operation)
 	case *pb.ListRequest:
-		if q.isShortKeyList(operation) {
-			return forwarder.List(ctx, operation)
-		}
 		list, err := q.acquireList(ctx)
 		if err != nil {
 			return nil, err
@@ -144,13 +140,6 @@ func (q *query) forward(ctx context.Context) (message, error) {
 		response, err := q.forwardQuery(ctx, operation)
 		return getResult(response), err
 	}
-}
-
-// isShortKeyList reports whether request asks about one partition for a page of at most the size of a large read.
-func (q *query) isShortKeyList(request *pb.ListRequest) bool {
-	const maxLimit = 100
-	return request.Limit > 0 && request.Limit <= maxLimit && keyspace.HasRoutingKey(request.Prefix) &&
-		q.caller.pipeline.Options.GetRoutes().GetHasRoutingKeys()
 }
 
 // forwardRead makes the leader send a large page only once memory is reserved for it here. Otherwise an overloaded
@@ -177,7 +166,7 @@ func (q *query) forwardRead(ctx context.Context) (*pb.ReadResponse, error) {
 // readFromLeader leaves the encoding of a gateway's page to the client and the leader.
 func (q *query) readFromLeader(ctx context.Context, read *pb.ReadRequest) (*pb.ReadResponse, error) {
 	if !q.isRelayed() {
-		return q.getForwarder().Read(ctx, read)
+		return q.caller.forwarder.Read(ctx, read)
 	}
 	response, err := q.forwardQuery(ctx, read)
 	return response.GetRead(), err
@@ -186,10 +175,10 @@ func (q *query) readFromLeader(ctx context.Context, read *pb.ReadRequest) (*pb.R
 // forwardQuery keeps the leader's subscription, if operation asks for one.
 func (q *query) forwardQuery(ctx context.Context, operation message) (response *pb.Response, err error) {
 	if q.subscribing == nil {
-		return q.getForwarder().ForwardQuery(ctx, operation)
+		return q.caller.forwarder.ForwardQuery(ctx, operation)
 	}
 	q.subscribing.closeSource()
-	response, q.subscribing.upstream, err = q.getForwarder().Subscribe(ctx, operation, router.QueueOptions{
+	response, q.subscribing.upstream, err = q.caller.forwarder.Subscribe(ctx, operation, router.QueueOptions{
 		Size: relayQueueSize, MaxSize: maxRelayQueueSize, Memory: q.caller.pipeline.newWatchMemory(q.token.Name),
 	})
 	return response, err

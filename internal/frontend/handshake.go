@@ -63,10 +63,7 @@ func (h *Handshake) OpenStream(options StreamOptions) *Stream {
 	if h.hello.GetTokenName() != "" && h.credential.IsNode() {
 		tokenName = h.hello.TokenName
 	}
-	s := &Stream{
-		options: options, credential: h.credential, principal: h.principal, hasHello: h.hello != nil,
-		handshakeTime: h.startTime,
-	}
+	s := &Stream{options: options, credential: h.credential, hasHello: h.hello != nil, handshakeTime: h.startTime}
 	s.Caller = Caller{
 		pipeline: p, source: s, connection: h.connection, queueClient: h.connection, hop: p.Limiter.Leader,
 		results: p.results, clientKey: p.runtime.Uint64(),
@@ -74,7 +71,6 @@ func (h *Handshake) OpenStream(options StreamOptions) *Stream {
 			Protocol: report.ProtocolStream, Token: p.Reporter.GetToken(tokenName), Connection: h.connection,
 		},
 	}
-	s.ignoresRoutingKeys = !h.hello.GetSupportsRoutingKeys()
 	if seed != 0 {
 		// All connections of an SDK client have its seed. With a turn of their own, its reads would be served in
 		// full during an overload, and only its commits refused.
@@ -85,8 +81,7 @@ func (h *Handshake) OpenStream(options StreamOptions) *Stream {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.queryContext, s.cancelQueries = context.WithCancel(s.ctx)
-	s.outbox.initialize(&s.Caller, s.sendNow)
-	p.subscriptions.InitializeOutlet(&s.outbox.outlet, (*outletConnection)(s))
+	s.outbox = newOutbox(&s.Caller, s.sendNow, p.subscriptions.NewOutlet((*outletConnection)(s)))
 	s.watcher = p.Directory.NewWatcher(routing.Client{
 		SendRoutes: s.outbox.addAnnouncements, Forwarder: s.forwarder, GatewaySeed: seed,
 	})

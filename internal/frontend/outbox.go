@@ -39,7 +39,7 @@ type outbox struct {
 	// waiting requests that have no timeout.
 	longCallCount, blockingCount atomic.Int64
 	unsent                       unsentResponses
-	outlet                       subscription.Outlet
+	outlet                       *subscription.Outlet
 
 	// The sender owns batch, its pushes and the reservations of its query results from takeBatch to releaseBatch.
 	batch        pb.ResponseBatch
@@ -47,13 +47,11 @@ type outbox struct {
 	reservations []*reservation
 
 	// mutex guards the fields below.
-	mutex     sync.Mutex
-	responses []*pb.Response
-	// initialResponses is the array of responses and of batch.Responses, until they outgrow it.
-	initialResponses [4]*pb.Response
-	queryResults     []queryResult
-	pingCount        int
-	announcements    []*pb.Route
+	mutex         sync.Mutex
+	responses     []*pb.Response
+	queryResults  []queryResult
+	pingCount     int
+	announcements []*pb.Route
 	// After isFinishing no request is admitted. The stream ends with finalError once all are answered.
 	isFinishing bool
 	finalError  error
@@ -61,10 +59,10 @@ type outbox struct {
 	isClosed bool
 }
 
-func (o *outbox) initialize(caller *Caller, wakeSender func()) {
-	o.wakeSender, o.wakeReceiver = wakeSender, caller.pipeline.runtime.NewSignal()
+func newOutbox(caller *Caller, wakeSender func(), outlet *subscription.Outlet) *outbox {
+	o := &outbox{wakeSender: wakeSender, outlet: outlet, wakeReceiver: caller.pipeline.runtime.NewSignal()}
 	o.unsent.caller, o.unsent.wakeReceiver = caller, o.wakeReceiver
-	o.responses, o.batch.Responses = o.initialResponses[:0:2], o.initialResponses[2:2]
+	return o
 }
 
 // addResponse does not wake the sender, so that the responses to many writes share a batch.

@@ -24,8 +24,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/policy"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/frontend/report"
 	"github.com/qcommit/qcommit/internal/frontend/routing"
@@ -34,7 +32,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/router"
 	"github.com/qcommit/qcommit/internal/security"
-	"github.com/qcommit/qcommit/internal/tenancy/quota"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -61,14 +58,6 @@ type Options struct {
 	Leaderships *backend.Leaderships
 	// GetReadiness returns why the node is not ready, or nil.
 	GetReadiness func() error
-	// Tenants is nil for an empty table.
-	// TenantEditor changes it, and IsControllerLeader selects the node that maintains it.
-	Tenants            *tenanttable.Current
-	TenantEditor       tenanttable.Editor
-	IsControllerLeader func() bool
-	// Policies and Quotas are those of Backend. Without them the pipeline takes no part in quotas.
-	Policies *policy.Index
-	Quotas   *quota.Meter
 	// Security is nil to serve without TLS and tokens.
 	Security   *security.Config
 	Registerer prometheus.Registerer
@@ -108,7 +97,6 @@ type Pipeline struct {
 	drainHooks hookList
 
 	subscriptions *subscription.Hub
-	quotas        *quota.Service
 
 	// ctx ends at Close, and draining at Drain.
 	ctx, draining            context.Context
@@ -123,8 +111,6 @@ func New(options Options) *Pipeline {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, timeouts.ServerRequest)
 	options.SlowRequestThreshold = cmp.Or(options.SlowRequestThreshold, timeouts.SlowRequest)
 	options.Leaderships = cmp.Or(options.Leaderships, backend.NewLeaderships(runtime))
-	getOriginID := func() uint64 { return options.GetRoutes().GetOriginId() }
-	options.Security = options.Security.WithTable(options.Tenants, getOriginID, runtime.Now)
 	p := &Pipeline{
 		Options: options, runtime: runtime, results: backend.NewResultQueue(runtime),
 		Reporter: report.NewReporter(runtime, options.Logger, options.Registerer, options.Security,
@@ -152,25 +138,9 @@ func New(options Options) *Pipeline {
 	p.draining, p.startDraining = context.WithCancel(p.ctx)
 	p.tasks = sched.NewTaskPool(p.ctx, runtime, maxIdleTaskCount)
 	p.senders = sendQueue{tasks: p.tasks, maxSenderCount: max(1, options.CoreCount*3/4)}
-	p.senders.pushes = pushQueue{
-		runtime: runtime, startSenders: p.senders.startSenders,
-		timePerStream: timeouts.PushSendInterval / time.Duration(max(1, options.CoreCount)),
-	}
 	runtime.Go(func() { p.Limiter.RunDispatcher(p.ctx) })
 	runtime.Go(func() { p.Directory.Run(p.draining) })
-	if options.Quotas != nil {
-		p.quotas = quota.StartService(p.ctx, quota.Options{
-			Runtime: runtime, Logger: options.Logger, Meter: options.Quotas, Policies: options.Policies,
-			Cluster: p.routers.entry, IsLeading: options.Leaderships.IsLeading,
-		})
-	}
 	runtime.Go(p.handleResults)
-	if options.Security != nil && options.IsControllerLeader != nil {
-		runtime.Go(func() {
-			options.Security.MaintainTable(p.ctx, runtime, options.TenantEditor, options.IsControllerLeader,
-				options.Logger)
-		})
-	}
 	return p
 }
 

@@ -35,7 +35,7 @@ type query struct {
 
 // isRelayed reports whether q goes to the leader through a router, even if this node leads.
 func (q *query) isRelayed() bool {
-	return q.usesGateway() || q.subscribing != nil && q.caller.isCall()
+	return q.caller.isGateway() || q.subscribing != nil && q.caller.isCall()
 }
 
 func (r *request) startQuery(run *requestRun, content requestContent) *pb.Error {
@@ -50,7 +50,7 @@ func (r *request) startQuery(run *requestRun, content requestContent) *pb.Error 
 	q.batch, q.sessionID = nil, getSessionID(operation)
 	read, isRead := operation.(*pb.ReadRequest)
 	q.memory = reservation{caller: c, tokenName: r.token.Name, limit: int(read.GetSizeLimit())}
-	if q.usesGateway() && !report.IsLongCall(q.label) && !report.IsExecutedByAnyNode(q.label) {
+	if c.isGateway() && !report.IsLongCall(q.label) && q.label != report.OperationDeletePrefix {
 		q.label = report.OperationForward
 	}
 	if getPushCredit(operation) > 0 {
@@ -102,7 +102,7 @@ func (q *query) tryFinishRead() (isFinished bool) {
 }
 
 func (q *query) run() {
-	ctx, cancel := sched.WithTimeout(withToken(q.ctx, q.principal), q.caller.pipeline.runtime, q.getRemainingTime())
+	ctx, cancel := sched.WithTimeout(q.ctx, q.caller.pipeline.runtime, q.getRemainingTime())
 	defer cancel()
 	result, err := q.execute(ctx)
 	q.finish(result, backend.ConvertError(err))
@@ -112,17 +112,9 @@ func (q *query) execute(ctx context.Context) (message, error) {
 	switch operation := q.operation.(type) {
 	case *pb.WatchTicketRequest:
 		return q.issueWatchTicket(operation)
-	case *pb.IssueTokenRequest, *pb.RevokeTokenRequest, *pb.ListTokensRequest:
-		return q.executeTokenQuery(ctx)
 	case *pb.DeletePrefixRequest:
 		// reservation.loadResult may discard a result and repeat the request, which would lose the counts.
 		return q.deletePrefix(ctx, operation)
-	case *pb.SetPolicyRequest:
-		return q.setPolicy(ctx, operation)
-	case *pb.GetPolicyRequest:
-		return q.getPolicy(ctx, operation)
-	case *pb.GetUsageRequest:
-		return q.getUsage(ctx, operation)
 	default:
 		return q.memory.loadResult(ctx, q.runAttempt)
 	}
@@ -130,28 +122,20 @@ func (q *query) execute(ctx context.Context) (message, error) {
 
 // finish replaces request.finish. It does not record a query whose client has left.
 func (q *query) finish(result message, err *pb.Error) {
-	if !q.mayHaveEffect() {
+	if q.label == report.OperationLongPoll {
 		err = cmp.Or(q.reauthorize(), err)
 	}
 	q.execution.Release()
 	if q.ctx.Err() == nil {
 		record := q.newReport(err)
 		record.ConfirmationTime, record.MemoryTime = q.confirmationTime, q.memory.waitTime
-		q.caller.pipeline.Reporter.RecordRequest(q.getOrigin(), record)
+		q.caller.pipeline.Reporter.RecordRequest(&q.caller.origin, record)
 	}
 	q.caller.source.finishQuery(q, result, err)
 }
 
+// runAttempt decides which node answers q.
 func (q *query) runAttempt(ctx context.Context) (message, error) {
-	result, err := q.routeAttempt(ctx)
-	if err == nil && q.caller.ignoresRoutingKeys {
-		return q.adaptToPlainHashes(ctx, result)
-	}
-	return result, err
-}
-
-// routeAttempt decides which node answers q.
-func (q *query) routeAttempt(ctx context.Context) (message, error) {
 	c := q.caller
 	switch operation := q.operation.(type) {
 	case *pb.ListRequest, *pb.FlushRequest:
@@ -181,17 +165,11 @@ func (q *query) queryBackend(ctx context.Context) (message, error) {
 		page, err := q.readPage(ctx)
 		return q.completePage(page), err
 	case *pb.StatRequest:
-		if operation.MeasuresSize {
-			q.execution.Release() // As a read does before it may wait for the object store.
-		}
 		return local.Stat(ctx, operation)
-	case *pb.NodeQuery:
-		return q.answerNodeQuery(ctx, operation)
 	case *pb.ListPartitionRequest, *pb.ListChangesRequest:
 		var list capacity.Grant
 		defer list.Release()
 		acquireScan := func() (err error) {
-			q.execution.Release()
 			list, err = q.acquireList(ctx)
 			return err
 		}
@@ -242,8 +220,7 @@ func (q *query) acquireList(ctx context.Context) (capacity.Grant, error) {
 func (q *query) waitForPool(ctx context.Context, pool *capacity.Pool, size int) (capacity.Grant, error) {
 	previousAge := q.getAge()
 	defer func() { q.queueTime += q.getAge() - previousAge }()
-	key := admission.Key{Token: q.token.Name, Group: q.caller.connection}
-	return pool.Acquire(ctx, admission.Request{Key: key, Cost: 1, Size: size})
+	return pool.Acquire(ctx, admission.Request{Key: q.caller.GetConnectionKey(), Cost: 1, Size: size})
 }
 
 // deletePrefix does not require that the node leads a partition.
@@ -253,34 +230,12 @@ func (q *query) deletePrefix(ctx context.Context, request *pb.DeletePrefixReques
 	if len(routes.GetRoutes()) == 0 {
 		return nil, errUninitialized
 	}
-	operation, err := q.waitForPool(ctx, p.Limiter.PrefixDeletes, capacity.WaitingRequestSize+q.size)
+	page, err := q.waitForPool(ctx, p.Limiter.PrefixDeletes, capacity.WaitingRequestSize+q.size)
 	if err != nil {
 		return nil, err
 	}
-	defer operation.Release()
-	if err := q.checkPrefixHold(ctx, request.Prefix); err != nil {
-		return nil, err
-	}
-	cluster := &pageLimitedCluster{Cluster: p.routers.entry, query: q}
-	defer cluster.page.Release()
-	ctx = backend.WithTokenName(ctx, q.token.Name)
-	response, err := prefixdelete.DeletePage(ctx, p.runtime, cluster, routes.GetClusterId(), request)
-	p.Reporter.RecordPrefixDelete(q.getOrigin(), request, response, err)
-	return response, err
-}
-
-// pageLimitedCluster serves one prefixdelete.DeletePage, which lists once. The scarce capacity for its deletes is taken
-// only after that list, so that no request holds it during the fan-outs, which a busy cluster slows.
-type pageLimitedCluster struct {
-	prefixdelete.Cluster
-	query *query
-	page  capacity.Grant
-}
-
-func (c *pageLimitedCluster) List(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
-	response, err := c.Cluster.List(ctx, request)
-	if q := c.query; err == nil && len(response.Sessions) > 0 {
-		c.page, err = q.waitForPool(ctx, q.caller.pipeline.Limiter.PrefixDeletePages, capacity.WaitingRequestSize)
-	}
+	defer page.Release()
+	response, err := prefixdelete.DeletePage(ctx, p.runtime, p.routers.entry, routes.GetClusterId(), request)
+	p.Reporter.RecordPrefixDelete(&q.caller.origin, request, response, err)
 	return response, err
 }

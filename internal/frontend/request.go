@@ -1,14 +1,12 @@
 package frontend
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/frontend/report"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -20,9 +18,7 @@ type request struct {
 	// token is charged the capacity. It differs from the caller's if a node forwards the requests of many tokens.
 	token     *report.Token
 	principal *security.Principal
-	// tenantVersion is at most that of the table from which principal comes.
-	tenantVersion uint64
-	id            uint64
+	id        uint64
 	// batch, unless nil, has the buffer that sessionID and the request's content alias.
 	batch     *receivedBatch
 	sessionID string
@@ -32,8 +28,6 @@ type request struct {
 	// startTime is on the monotonic clock of the runtime.
 	startTime, timeout, queueTime time.Duration
 	execution                     capacity.Grant
-	// isMisrouted is set if the client has ignored the routing key of the session. The node is then its gateway.
-	isMisrouted bool
 }
 
 // requestContent is the part of a request that is needed only until its start.
@@ -48,9 +42,8 @@ type requestContent struct {
 
 // admit adds r to run if it can execute now. Otherwise it makes r wait, or refuses it.
 func (r *request) admit(run *requestRun, content requestContent) {
-	c, execution := r.caller, r.getHop().Execution
-	keyPrefix := r.getKeyListPrefix(content.operation)
-	if keyPrefix == "" && !r.needsExecutionCapacity() {
+	c, execution := r.caller, r.caller.hop.Execution
+	if !r.needsExecutionCapacity() {
 		r.start(run, content)
 		return
 	}
@@ -64,13 +57,10 @@ func (r *request) admit(run *requestRun, content requestContent) {
 	if !hasWaitingRequests {
 		c.routes = c.pipeline.Options.GetRoutes()
 	}
-	group := getPartitionGroup(c.routes, cmp.Or(r.sessionID, keyPrefix))
-	key := admission.Key{Token: r.token.Name, Group: group, Client: c.queueClient}
+	key := admission.Key{Token: r.token.Name, Group: getPartitionGroup(c.routes, r.sessionID), Client: c.queueClient}
 	queued := admission.Request{Key: key, Cost: admission.GetExecutionCost(r.size), Size: capacity.WaitingRequestSize}
 	if commit, _ := content.operation.(*pb.CommitRequest); commit.GetSequence() != 0 {
 		queued.Cost = admission.GetSequencedCost(r.size)
-	} else if keyPrefix != "" {
-		queued.Cost = admission.KeyListCost
 	}
 	if !hasWaitingRequests {
 		c.lastWaitTime.Store(0)
@@ -79,9 +69,6 @@ func (r *request) admit(run *requestRun, content requestContent) {
 	if r.execution.IsHeld() {
 		r.start(run, content)
 		return
-	}
-	if execution.IsContended() {
-		queued.Cost *= admission.ContendedCostFactor
 	}
 	queued.Timeout = r.timeout - c.estimateTransitTime(r.timeout)
 	refusal := execution.CheckQueue(queued)
@@ -98,20 +85,10 @@ func (r *request) admit(run *requestRun, content requestContent) {
 }
 
 // needsExecutionCapacity is false for a request that may wait for a commit or for the object store, as a gateway's
-// read does. A long list has its own pool.
+// read does. A list has its own pool.
 func (r *request) needsExecutionCapacity() bool {
 	isShortQuery := r.label == report.OperationRead || r.label == report.OperationStat
-	return r.sessionID != "" && (r.label == report.OperationWrite || isShortQuery && !r.usesGateway())
-}
-
-// getKeyListPrefix returns the prefix of a partition's list of one routing key, or else "". Such a list starts without
-// waiting for the pool of lists, so it needs execution capacity instead.
-func (r *request) getKeyListPrefix(operation message) string {
-	list, isList := operation.(*pb.ListPartitionRequest)
-	if !isList || r.usesGateway() || !keyspace.HasRoutingKey(list.Prefix) {
-		return ""
-	}
-	return list.Prefix
+	return r.sessionID != "" && (r.label == report.OperationWrite || isShortQuery && !r.caller.isGateway())
 }
 
 // start authorizes and validates an admitted request, and executes or refuses it.
@@ -119,8 +96,8 @@ func (r *request) start(run *requestRun, content requestContent) {
 	var err *pb.Error
 	// A token may be revoked while its request waits. That of a Call dates from the headers, which a client can send
 	// minutes before the body.
-	if r.queueTime > 0 || r.caller.isCall() || r.isTableOutdated() {
-		err = r.reauthenticate()
+	if r.queueTime > 0 || r.caller.isCall() {
+		r.principal, err = r.caller.pipeline.Options.Security.Reauthenticate(r.principal)
 	}
 	switch {
 	case err != nil:
@@ -144,7 +121,7 @@ func (r *request) finishWithTimes(response *pb.Response, times backend.WriteTime
 	}
 	record := r.newReport(response.Error)
 	record.StartTime, record.WriteTimes = r.startTime, times
-	r.caller.pipeline.Reporter.RecordRequest(r.getOrigin(), record)
+	r.caller.pipeline.Reporter.RecordRequest(&r.caller.origin, record)
 	response.Id = r.id
 	r.caller.source.addResponse(response)
 }
@@ -178,14 +155,6 @@ func getOperationLabel(request any) string {
 		return report.OperationFlush
 	case *pb.DeletePrefixRequest:
 		return report.OperationDeletePrefix
-	case *pb.IssueTokenRequest, *pb.RevokeTokenRequest, *pb.ListTokensRequest:
-		return report.OperationToken
-	case *pb.SetPolicyRequest, *pb.GetPolicyRequest:
-		return report.OperationPolicy
-	case *pb.GetUsageRequest:
-		return report.OperationUsage
-	case *pb.NodeQuery:
-		return report.OperationNodeQuery
 	case *pb.WatchTicketRequest:
 		return report.OperationWatchTicket
 	default:

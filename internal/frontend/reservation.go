@@ -102,7 +102,7 @@ func (r *reservation) release() { r.memory.Release() }
 // the size, and waiting inside it would retain a snapshot. So load fails before it uses memory that is not
 // available, and runs again once the memory is held.
 func (r *reservation) loadResult(ctx context.Context, load func(context.Context) (message, error)) (message, error) {
-	ctx = backend.WithReadReservation(backend.WithTokenName(ctx, r.tokenName), r)
+	ctx = backend.WithReadReservation(ctx, r)
 	defer r.endStoreWait()
 	for {
 		result, err := load(ctx)

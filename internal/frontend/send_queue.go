@@ -10,10 +10,10 @@ import (
 const (
 	// workPerSender is the waiting work for which one more task sends. Its unit is the send of one stream.
 	workPerSender = 32
-	// readWork is the work of a read from memory with its send. As many streams may overtake the first waiting read, so
-	// that reads and sends each get half of the senders' time. A saturated node always has a stream to send, and with
-	// a smaller share it would serve fewer reads than arrive. See journal/cold-memory.md.
+	// readWork is the work of a read from memory with its send.
 	readWork = 3
+	// sendsPerRead is the number of streams that may overtake the first waiting read.
+	sendsPerRead = 8
 )
 
 // sendQueue holds the streams that have new responses and the reads that have a snapshot, and shares that work among a
@@ -22,7 +22,6 @@ const (
 type sendQueue struct {
 	tasks          *sched.TaskPool
 	maxSenderCount int
-	pushes         pushQueue
 
 	mutex                       sync.Mutex // guards the fields below
 	streams                     stagedList[*Stream]
@@ -95,7 +94,6 @@ func (q *sendQueue) runSenders() {
 }
 
 func (q *sendQueue) reserveSenders() (newCount, work int) {
-	q.pushes.releaseStreams()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	work = q.streams.publishValues() + readWork*q.reads.publishValues()
@@ -126,7 +124,7 @@ func (q *sendQueue) sendNext() bool {
 func (q *sendQueue) takeWork() (s *Stream, read *query) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.sendsSinceRead < readWork || q.reads.isEmpty() {
+	if q.sendsSinceRead < sendsPerRead || q.reads.isEmpty() {
 		s = q.streams.takeValue()
 		q.sendsSinceRead++
 	}

@@ -17,26 +17,21 @@ import (
 // Stream is one connection of the framed protocol, or one call of Sessions.Stream. Its receiver passes encoded batches
 // to it, and its sender takes batches of responses. Each of them is one task at a time.
 type Stream struct {
-	// Among thousands of streams, each cache line that a request uses is a miss. So those fields are adjacent.
 	Caller
-	// isSendScheduled is set while the stream is in Pipeline.senders, or a timer will add it. isPushScheduled is set
-	// while it is in the pushQueue.
-	isSendScheduled, isPushScheduled atomic.Bool
-	options                          StreamOptions
-	rights                           subscriberRights
-	// The receiver owns principal, which has the rights of credential as of the last batch.
-	principal *security.Principal
-	outbox    outbox
-
+	options    StreamOptions
 	credential security.Credential
 	// handshakeTime precedes the answer to the Hello, which only the framed protocol has.
 	hasHello      bool
 	handshakeTime time.Duration
 
+	outbox                *outbox
 	watcher               *routing.Watcher
 	longCalls             longCallTable
+	rights                subscriberRights
 	cancel, cancelQueries context.CancelFunc
 	removeDrainHook       func()
+	// isSendScheduled is set while the stream is in Pipeline.senders, or a timer will add it.
+	isSendScheduled atomic.Bool
 
 	// The dispatcher owns resumed, which is nil unless the stream is part of its current round.
 	resumed *resumedRun
@@ -44,9 +39,14 @@ type Stream struct {
 
 // TakeBatch returns nil if there is nothing to send. Otherwise ReleaseBatch must follow the attempt to send the batch.
 func (s *Stream) TakeBatch() *pb.ResponseBatch {
-	o := &s.outbox
+	o := s.outbox
 	hasBatch := o.takeBatch()
-	s.rights.checkRights(s)
+	if !s.rights.checkRights(s) {
+		s.pipeline.senders.startSenders()
+		if o.pushes != nil {
+			o.outlet.DiscardPushes(o.pushes)
+		}
+	}
 	if !hasBatch {
 		return nil
 	}

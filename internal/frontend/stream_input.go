@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -52,7 +52,6 @@ func (b *receivedBatch) release() {
 // processor's cache.
 type batchScratch struct {
 	envelope pb.Request
-	commit   pb.CommitRequest
 	request  request
 	run      requestRun
 }
@@ -143,14 +142,12 @@ func (s *Stream) processBatch(buffer Buffer, isInPass bool) error {
 	if err != nil {
 		return err
 	}
-	tenantVersion := s.pipeline.Options.Tenants.GetTable().GetVersion()
-	principal, authenticationError := s.pipeline.Options.Security.Reauthenticate(s.principal)
+	principal, authenticationError := s.pipeline.Options.Security.Authenticate(s.credential)
 	if authenticationError != nil {
 		return authenticationError
 	}
-	s.principal = principal
 	if s.outbox.longCallCount.Load() > 0 || s.outbox.outlet.HasSubscriptions() {
-		s.longCalls.cancelCalls(data, &s.outbox.outlet)
+		s.longCalls.cancelCalls(data, s.outbox.outlet)
 	}
 	if watchedRoutes != nil {
 		if err := s.watchRoutes(watchedRoutes); err != nil {
@@ -164,7 +161,6 @@ func (s *Stream) processBatch(buffer Buffer, isInPass bool) error {
 	scratch.run = requestRun{caller: &s.Caller, isCollected: isInPass}
 	err = s.processRequests(scratch, requestCount, request{
 		caller: &s.Caller, token: s.origin.Token, principal: principal, batch: batch, startTime: startTime,
-		tenantVersion: tenantVersion,
 	})
 	*scratch = batchScratch{}
 	batchScratchPool.Put(scratch)
@@ -203,11 +199,7 @@ func (s *Stream) processRequests(scratch *batchScratch, requestCount int, common
 
 func (s *Stream) processRequest(scratch *batchScratch, encoded []byte) {
 	r, envelope, run := &scratch.request, &scratch.envelope, &scratch.run
-	commit := &scratch.commit
-	if s.isGateway() {
-		commit = nil // The forwarder retains it.
-	}
-	err := decodeRequest(encoded, envelope, commit)
+	err := decodeRequest(encoded, envelope)
 	r.id, r.size = envelope.Id, len(encoded)
 	if err != nil {
 		run.refuseRequest(r, err)
@@ -215,17 +207,12 @@ func (s *Stream) processRequest(scratch *batchScratch, encoded []byte) {
 	}
 	content := requestContent{operation: getOperation(envelope), envelope: envelope, encoded: encoded}
 	r.label, r.sessionID = getOperationLabel(content.operation), getSessionID(content.operation)
-	r.isMisrouted = s.ignoresRoutingKeys && keyspace.HasRoutingKey(r.sessionID) &&
-		s.pipeline.Options.GetRoutes().GetHasRoutingKeys()
 	r.timeout = timeouts.MaxRequest
 	if envelope.TimeoutMs > 0 {
 		r.timeout = min(time.Duration(envelope.TimeoutMs)*time.Millisecond, r.timeout)
 	}
-	if envelope.Token != "" || envelope.TokenName != "" || envelope.TokenReference != nil {
-		if err := s.selectToken(r, envelope); err != nil {
-			run.refuseRequest(r, err)
-			return
-		}
+	if envelope.TokenName != "" && s.credential.IsNode() {
+		r.token = s.pipeline.Reporter.GetToken(strings.Clone(envelope.TokenName))
 	}
 	if envelope.Age != nil && s.hasHello {
 		content.firstSendTime, err = s.getFirstSendTime(r, envelope.Age)

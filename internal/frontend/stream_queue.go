@@ -50,7 +50,7 @@ func (s *Stream) queueRequest(_ *requestRun, r *request, content requestContent,
 	w.batch.retain()
 	s.waitingCount.Add(1)
 	s.outbox.countBlockingRequests(1, w.blocksInput)
-	r.getHop().Execution.Enqueue(queued, w.resume)
+	s.hop.Execution.Enqueue(queued, w.resume)
 }
 
 // resume is a capacity.ResumeFunction that adds w to the dispatcher's round.
@@ -79,7 +79,7 @@ func (w *waitingRequest) resume(execution capacity.Grant, waitTime time.Duration
 		return
 	}
 	envelope := new(pb.Request)
-	_ = decodeRequest(w.encoded, envelope, nil) // The receiver has decoded the same data without an error.
+	_ = decodeRequest(w.encoded, envelope) // The receiver has decoded the same data without an error.
 	w.start(&s.resumed.requestRun, requestContent{getOperation(envelope), envelope, w.encoded, w.firstSendTime})
 }
 

@@ -4,12 +4,14 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	"github.com/qcommit/qcommit/internal/frontend/subscription"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/router"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -83,7 +85,7 @@ func (s *Stream) addSubscription(q *query) *pb.Error {
 	_, isFeed := q.operation.(*pb.WatchPrefixRequest)
 	if isFeed {
 		size += p.GetFeedSize()
-	} else if q.usesGateway() {
+	} else if s.isGateway() {
 		size += relaySize
 	}
 	pool := p.Limiter.Subscriptions
@@ -91,18 +93,18 @@ func (s *Stream) addSubscription(q *query) *pb.Error {
 	if !isAdmitted {
 		return pool.Refusal
 	}
-	request := subscription.Request{ID: q.id, Credit: getPushCredit(q.operation), Memory: memory, Owner: q.principal}
+	request := subscription.Request{ID: q.id, Credit: getPushCredit(q.operation), Memory: memory}
 	q.subscribing = new(subscribingState)
 	read, isRead := q.operation.(*pb.ReadRequest)
-	switch outlet := &s.outbox.outlet; {
-	case isFeed || q.usesGateway():
+	switch outlet := s.outbox.outlet; {
+	case isFeed || s.isGateway():
 		q.subscribing.downstream = outlet.AddRelay(request)
 	case isRead:
 		q.subscribing.downstream = outlet.AddSession(request, read)
 	default:
 		q.subscribing.downstream = outlet.AddPrefix(request, q.operation.(*pb.ListChangesRequest))
 	}
-	s.rights.addSubscriber(s, q.principal)
+	s.rights.recordPrincipal(s, q.principal)
 	return nil
 }
 
@@ -114,7 +116,7 @@ func (s *Stream) finishSubscribing(q *query, result queryResult) {
 		s.outbox.queueQueryResult(result)
 	}
 	switch {
-	case response.Error != nil || q.usesGateway() && state.upstream == nil && state.feed == nil:
+	case response.Error != nil || s.isGateway() && state.upstream == nil && state.feed == nil:
 		state.closeSource()
 		state.downstream.End()
 		queueResponse(false)
@@ -185,7 +187,7 @@ func (p *Pipeline) relayFeed(ctx context.Context, state *subscribingState) {
 
 // watchPrefix returns the first page. It does not require that the node leads a partition.
 func (q *query) watchPrefix(ctx context.Context, request *pb.WatchPrefixRequest) (message, error) {
-	feed, err := q.caller.pipeline.NewPrefixFeed(q.token.Name, q.principal, request)
+	feed, err := q.caller.pipeline.NewPrefixFeed(q.token.Name, request)
 	if err != nil {
 		return nil, err
 	}
@@ -199,13 +201,11 @@ func (q *query) watchPrefix(ctx context.Context, request *pb.WatchPrefixRequest)
 }
 
 // NewPrefixFeed starts an authorized watch, whose requests take the capacity of the token called tokenName.
-func (p *Pipeline) NewPrefixFeed(
-	tokenName string, principal *security.Principal, request *pb.WatchPrefixRequest,
-) (*router.PrefixFeed, error) {
+func (p *Pipeline) NewPrefixFeed(tokenName string, request *pb.WatchPrefixRequest) (*router.PrefixFeed, error) {
 	if err := p.startForwarding(); err != nil {
 		return nil, err
 	}
-	ctx := backend.WithTokenName(withToken(p.draining, principal), tokenName)
+	ctx := backend.WithTokenName(p.draining, tokenName)
 	feed, refusal := p.routers.entry.NewPrefixFeed(ctx, request, p.Options.GetRoutes().GetClusterId(),
 		p.newWatchMemory(tokenName))
 	if refusal != nil {
@@ -240,10 +240,59 @@ func (c *Call) addSubscription(q *query) *pb.Error {
 	return nil
 }
 
+// subscriberRights has the rights with which the subscriptions of a stream were authorized.
+type subscriberRights struct {
+	principal atomic.Pointer[security.Principal]
+	// isOutdated is set if a later subscription had other rights.
+	isOutdated, isCheckScheduled atomic.Bool
+}
+
+func haveEqualRights(a, b *security.Principal) bool {
+	return a == b || a.Role == b.Role && a.Prefix == b.Prefix
+}
+
+func (r *subscriberRights) recordPrincipal(s *Stream, principal *security.Principal) {
+	if s.pipeline.Options.Security == nil {
+		return
+	}
+	if previous := r.principal.Swap(principal); previous != nil && !haveEqualRights(previous, principal) {
+		r.isOutdated.Store(true)
+	}
+	r.scheduleCheck(s)
+}
+
+// scheduleCheck makes the sender check the rights of a stream that has no pushes.
+func (r *subscriberRights) scheduleCheck(s *Stream) {
+	if !s.outbox.outlet.HasSubscriptions() || r.isCheckScheduled.Swap(true) {
+		return
+	}
+	sched.AfterFunc(s.pipeline.runtime, timeouts.SubscriberCheckInterval, func() {
+		r.isCheckScheduled.Store(false)
+		s.sendNow()
+		r.scheduleCheck(s)
+	})
+}
+
+// checkRights runs on the sender after it has taken a batch, so no push with a later commit passes a revocation. It
+// returns false if it has ended the subscriptions, whose clients then repeat their requests with the current rights.
+func (r *subscriberRights) checkRights(s *Stream) (isUnchanged bool) {
+	previous := r.principal.Load()
+	if previous == nil {
+		return true
+	}
+	current, err := s.pipeline.Options.Security.Authenticate(s.credential)
+	if isOutdated := r.isOutdated.Swap(false); err == nil && !isOutdated && haveEqualRights(previous, current) {
+		return true
+	}
+	r.principal.CompareAndSwap(previous, current)
+	s.outbox.outlet.EndAll()
+	return false
+}
+
 // outletConnection implements subscription.Connection.
 type outletConnection Stream
 
-func (c *outletConnection) ScheduleSend() { c.pipeline.senders.pushes.addStream((*Stream)(c)) }
+func (c *outletConnection) ScheduleSend() { (*Stream)(c).scheduleSend() }
 
 // CountSubscriptions keeps the connection from counting as idle.
 func (c *outletConnection) CountSubscriptions(change int32) { c.connection.CountRequests(change) }

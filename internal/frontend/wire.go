@@ -131,30 +131,10 @@ func getCommitDecodedSize(commit []byte) (size int) {
 	return size
 }
 
-// findCommitField returns the number of the first field of an encoded Request that has a commit, or 0.
-func findCommitField(data []byte) protowire.Number {
-	for field := range iterateFields(data) {
-		if field.number == requestCommitField || field.number == requestCommitV3Field {
-			return field.number
-		}
-	}
-	return 0
-}
-
 // decodeRequest decodes a Request that aliases data, and moves a V2 operation to its plain field.
-// After an error only request.Id is meaningful. A commit is decoded into commit, unless that is nil.
-func decodeRequest(data []byte, request *pb.Request, commit *pb.CommitRequest) *pb.Error {
+// After an error only request.Id is meaningful.
+func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	*request = pb.Request{}
-	if commit != nil {
-		*commit = pb.CommitRequest{}
-		// The generated decoder allocates a message only if its field is nil.
-		switch findCommitField(data) {
-		case requestCommitField:
-			request.Commit = commit
-		case requestCommitV3Field:
-			request.CommitV3 = commit
-		}
-	}
 	if len(data) > 2*backend.MaxMessageCount {
 		messageCount := 0
 		for field := range iterateFields(data) {
@@ -182,8 +162,6 @@ func decodeRequest(data []byte, request *pb.Request, commit *pb.CommitRequest) *
 		request.Stat != nil, request.ListPartition != nil, request.FlushPartition != nil,
 		request.CommitV3 != nil, request.DeleteV2 != nil,
 		request.CommitV2 != nil, request.ReadV2 != nil, request.ListPartitionV2 != nil, request.DeletePrefix != nil,
-		request.IssueToken != nil, request.RevokeToken != nil, request.ListTokens != nil,
-		request.SetPolicy != nil, request.GetPolicy != nil, request.GetUsage != nil, request.NodeQuery != nil,
 		request.WatchPrefix != nil, request.ListChanges != nil} {
 		if isSet {
 			operationCount++
@@ -213,14 +191,8 @@ func copyQuery(request *pb.Request) message {
 			WithMetadata: read.WithMetadata, WithTruncations: read.WithTruncations, KnownVersion: read.KnownVersion}
 	case request.WatchPrefix != nil || request.ListChanges != nil:
 		return copyPrefixQuery(request)
-	case getPolicyOperation(request) != nil:
-		return copyPolicyQuery(request)
-	case getTokenOperation(request) != nil:
-		return copyTokenQuery(request)
 	case request.Stat != nil:
-		return &pb.StatRequest{
-			SessionId: strings.Clone(request.Stat.SessionId), MeasuresSize: request.Stat.MeasuresSize,
-		}
+		return &pb.StatRequest{SessionId: strings.Clone(request.Stat.SessionId)}
 	case request.ListPartition != nil:
 		list := request.ListPartition
 		return &pb.ListPartitionRequest{FirstHash: list.FirstHash, Prefix: strings.Clone(list.Prefix),
@@ -232,8 +204,7 @@ func copyQuery(request *pb.Request) message {
 			Prefix: strings.Clone(deletion.Prefix), Cursor: strings.Clone(deletion.Cursor), DryRun: deletion.DryRun,
 		}
 	default:
-		flush := request.FlushPartition
-		return &pb.FlushPartitionRequest{FirstHash: flush.FirstHash, SessionId: strings.Clone(flush.SessionId)}
+		return &pb.FlushPartitionRequest{FirstHash: request.FlushPartition.FirstHash}
 	}
 }
 
@@ -250,16 +221,12 @@ func getOperation(request *pb.Request) message {
 		return request.Stat
 	case request.ListPartition != nil:
 		return request.ListPartition
-	case getTokenOperation(request) != nil:
-		return getTokenOperation(request)
 	case request.DeletePrefix != nil:
 		return request.DeletePrefix
 	case request.WatchPrefix != nil:
 		return request.WatchPrefix
 	case request.ListChanges != nil:
 		return request.ListChanges
-	case getPolicyOperation(request) != nil:
-		return getPolicyOperation(request)
 	default:
 		return request.FlushPartition
 	}
@@ -306,15 +273,9 @@ func newResponse(id uint64, result message, err *pb.Error) *pb.Response {
 		response.Stat, _ = result.(*pb.StatResponse)
 		response.ListPartition, _ = result.(*pb.ListPartitionResponse)
 		response.FlushPartition, _ = result.(*pb.FlushPartitionResponse)
-		response.IssueToken, _ = result.(*pb.IssueTokenResponse)
-		response.RevokeToken, _ = result.(*pb.RevokeTokenResponse)
-		response.ListTokens, _ = result.(*pb.ListTokensResponse)
 		response.DeletePrefix, _ = result.(*pb.DeletePrefixResponse)
 		response.WatchPrefix, _ = result.(*pb.WatchPrefixResponse)
 		response.ListChanges, _ = result.(*pb.ListChangesResponse)
-		response.Policy, _ = result.(*pb.Policy)
-		response.Usage, _ = result.(*pb.Usage)
-		response.NodeQuery, _ = result.(*pb.NodeQuery)
 	}
 	return response
 }
@@ -332,8 +293,6 @@ func getResult(response *pb.Response) message {
 		return response.ListPartition
 	case response.GetListChanges() != nil:
 		return response.ListChanges
-	case response.GetNodeQuery() != nil:
-		return response.NodeQuery
 	default:
 		return response.GetFlushPartition()
 	}

@@ -1,9 +1,10 @@
 package frontend
 
 import (
+	"slices"
+
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/frontend/report"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -24,13 +25,11 @@ type requestRun struct {
 }
 
 // writeGroup is the backend.Sink.Owner of the writes of one submission. Write.RequestID is an index of requests.
-type writeGroup struct{ requests []request }
-
-// singleWrite saves two allocations for a submission of one write.
-type singleWrite struct {
-	group    writeGroup
-	requests [1]request
-	writes   [1]backend.Write
+type writeGroup struct {
+	requests []request
+	// These arrays save two allocations for a submission of one write.
+	initialRequests [1]request
+	initialWrites   [1]backend.Write
 }
 
 func (r *request) startWrite(run *requestRun, content requestContent) *pb.Error {
@@ -40,11 +39,9 @@ func (r *request) startWrite(run *requestRun, content requestContent) *pb.Error 
 	if err := r.principal.AuthorizeSessions(security.RoleReadWrite, "session_id", r.sessionID); err != nil {
 		return err
 	}
-	if r.usesGateway() {
+	if r.caller.isGateway() {
 		r.forwardWrite(content)
 		return nil
-	} else if r.isTableOutdated() {
-		return tenanttable.ErrStale
 	}
 	write, err := prepareWrite(commit, deletion)
 	if err == nil {
@@ -53,9 +50,7 @@ func (r *request) startWrite(run *requestRun, content requestContent) *pb.Error 
 	if err != nil {
 		return err
 	}
-	// Each token of a stream is a sender of its own, and so are all Calls of one token.
-	write.FirstSendTime, write.ClientKey = content.firstSendTime, r.caller.clientKey^r.principal.GetHash()
-	write.HasToken, write.TenantVersion = !r.principal.IsNode(), r.tenantVersion
+	write.FirstSendTime, write.ClientKey = content.firstSendTime, r.caller.clientKey
 	run.addWrite(r, write)
 	return nil
 }
@@ -87,12 +82,10 @@ func (g *writeGroup) finishWrite(response *pb.Response, times backend.WriteTimes
 }
 
 func (run *requestRun) addWrite(r *request, write backend.Write) {
-	if run.group == nil && run.expectedCount > 1 {
-		run.group = &writeGroup{make([]request, 0, run.expectedCount)}
-		run.writes = make([]backend.Write, 0, run.expectedCount)
-	} else if run.group == nil {
-		single := new(singleWrite)
-		run.group, run.writes, single.group.requests = &single.group, single.writes[:0], single.requests[:0]
+	if run.group == nil {
+		run.group = new(writeGroup)
+		run.writes = slices.Grow(run.group.initialWrites[:0], run.expectedCount)
+		run.group.requests = slices.Grow(run.group.initialRequests[:0], run.expectedCount)
 	}
 	r.batch.retain()
 	write.RequestID = uint64(len(run.writes))

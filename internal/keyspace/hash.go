@@ -8,9 +8,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// SessionHash is a session's key in filters and cursors, and the seed of its extents' checksums. It is uniformly
-// distributed, and selects no partition: that is the job of RoutingHash. A merge skips the sessions outside its range,
-// so two definitions would lose data silently. test/layers therefore permits no conversion to either type elsewhere.
+// SessionHash selects a session's partition. It is also the session's key in filters and request tables, and the seed
+// of its extents' checksums. A merge skips the sessions outside its range, so two definitions of this value would lose
+// data silently. test/layers therefore permits no conversion to this type in another package.
 type SessionHash uint64
 
 // HashSessionID is the only function that computes a SessionHash.
@@ -25,3 +25,6 @@ func HashSessionIDBytes(sessionID []byte) SessionHash {
 func (h SessionHash) AppendKey(destination []byte) []byte {
 	return binary.BigEndian.AppendUint64(destination, uint64(h))
 }
+
+// DecodeKey is the inverse of SessionHash.AppendKey. key has at least 8 bytes.
+func DecodeKey(key []byte) SessionHash { return SessionHash(binary.BigEndian.Uint64(key)) }

@@ -17,6 +17,9 @@ func GetRange(message interface {
 	return Range{message.GetFirstHash(), message.GetLastHash()}
 }
 
+// ContainsSession reports whether the session with hash is in r.
+func (r Range) ContainsSession(hash SessionHash) bool { return r.ContainsHash(uint64(hash)) }
+
 // ContainsHash reports whether hash is in r.
 func (r Range) ContainsHash(hash uint64) bool { return r.First <= hash && hash <= r.Last }
 
@@ -26,11 +29,6 @@ func (r Range) ContainsRange(other Range) bool { return r.First <= other.First &
 // CoverRange returns the narrowest range that contains r and other.
 func (r Range) CoverRange(other Range) Range {
 	return Range{min(r.First, other.First), max(r.Last, other.Last)}
-}
-
-// IntersectRange returns the hashes that r and other, which overlap, have in common.
-func (r Range) IntersectRange(other Range) Range {
-	return Range{max(r.First, other.First), min(r.Last, other.Last)}
 }
 
 // OverlapsRange reports whether r and other have a hash in common.

@@ -77,8 +77,7 @@ type Settings struct {
 	// SpillDelay is the time after its seal at which the index of an unflushed memtable moves to the disk. Log
 	// entries leave the WAL after twice that time.
 	SpillDelay time.Duration
-	// MemtableSize and FlushInterval are the size and the age at which a partition flushes. An interval of 0 selects
-	// timeouts.FlushInterval, or timeouts.SmallFlushInterval for a small memtable.
+	// MemtableSize and FlushInterval are the size and the age at which a partition flushes.
 	MemtableSize    int64
 	FlushInterval   time.Duration
 	DeadNodeTimeout time.Duration
@@ -115,15 +114,12 @@ const (
 // GetDefaultSettings returns the settings for production.
 func GetDefaultSettings() Settings {
 	return Settings{
-		ResidentLimit: 4 << 30, SpillDelay: 15 * time.Second, MemtableSize: 64 << 20,
+		ResidentLimit: 4 << 30, SpillDelay: 15 * time.Second, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
 		Values: clustersettings.GetDefaults(), DeadNodeTimeout: timeouts.DeadNode,
 		SlowRequestThreshold: timeouts.SlowRequest,
 		MemoryCacheSize:      448 << 20, DiskCacheSize: 64 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
 	}
 }
-
-// getEntryCacheSize returns the part of MemoryCacheSize for the unflushed entries of leaders.
-func (s Settings) getEntryCacheSize() int64 { return s.MemoryCacheSize / 7 * 3 }
 
 // GetObjectCacheSize returns the part of MemoryCacheSize for flushed commits, which is outside the Go heap.
 func (s Settings) GetObjectCacheSize() int64 { return s.MemoryCacheSize / 7 * 3 }
@@ -149,7 +145,7 @@ func (s Settings) Validate() error {
 		checkMinimum("--buffer-limit", cmp.Or(s.BufferLimit, math.MaxInt64), clustersettings.MinBufferLimit),
 		checkMinimum("--memory-cache", s.MemoryCacheSize, 16<<20),
 		checkMinimum("--disk-cache", s.DiskCacheSize, 0),
-		checkMinimum("--flush-interval", cmp.Or(s.FlushInterval, timeouts.FlushInterval), 10*time.Millisecond),
+		checkMinimum("--flush-interval", s.FlushInterval, 10*time.Millisecond),
 		checkMinimum("--dead-node-timeout", s.DeadNodeTimeout, time.Second),
 		checkMinimum("--slow-request-threshold", s.SlowRequestThreshold, time.Millisecond),
 		s.Values.Validate(),

@@ -121,14 +121,11 @@ func (n *Node) checkStoreAccess(key string) error {
 	return n.guard.Put(n.ctx, key, []byte{0})
 }
 
-// describeProcess adds the readiness and the error of the disk to Config.DescribeProcess.
+// describeProcess adds the error of the disk to Config.DescribeProcess.
 func (n *Node) describeProcess() *controllerpb.ProcessReport {
 	report := &controllerpb.ProcessReport{}
 	if n.config.DescribeProcess != nil {
 		report = cmp.Or(n.config.DescribeProcess(), report)
-	}
-	if err := n.GetReadiness(); err != nil {
-		report.UnreadyReason = strings.ToValidUTF8(err.Error(), "?")
 	}
 	if err := n.getDiskError(); err != nil {
 		report.DiskError = strings.ToValidUTF8(err.Error(), "?")

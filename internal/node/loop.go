@@ -36,7 +36,7 @@ func (n *Node) openShards(store objstore.Store) error {
 		Runtime: c.Runtime, Log: n.log, Identity: nodeIdentity, NodeState: &peers.NodeState{}, Scheduler: n.scheduler,
 		Formats: n.formats, Verifier: n.verifier, Tombstones: rollback.NewTombstones(n.ctx, c.Runtime, n.tasks, store),
 		Logger: c.Logger, Network: c.Network, Registerer: c.Registerer, Signals: signals,
-		RetiredNodeIDs: retiredNodeIDs, Tenants: n.tenants,
+		RetiredNodeIDs: retiredNodeIDs,
 	})
 	n.syncListener.Store(n.host)
 	return nil
@@ -66,14 +66,4 @@ func (n *Node) listApplications() (applications []shard.Application) {
 		applications = append(applications, application{n.partitionShards.GetShard(index), n.agent})
 	}
 	return applications
-}
-
-// GetWriteRate returns the recent writes per second of the node's leaders.
-func (n *Node) GetWriteRate() float64 { return n.scheduler.Bursts.GetWriteRate() }
-
-// SetExtraCacheSize lets the flushed commits in memory exceed their part of MemoryCacheSize by size, and the unflushed
-// entries, which are in the heap, by a sixth of that.
-func (n *Node) SetExtraCacheSize(size int64) {
-	n.cache.SetExtraSize(size)
-	n.log.SetCacheSize(n.config.getEntryCacheSize() + size/6)
 }

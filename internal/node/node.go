@@ -15,7 +15,6 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -26,7 +25,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/shard"
@@ -51,23 +49,20 @@ var ErrRetired = errors.New("the node retired its identity")
 
 // Node is a running node.
 type Node struct {
-	config   Config
-	ctx      context.Context
-	cancel   context.CancelFunc
-	tasks    *sched.Group
-	settings *clustersettings.Current
-	tenants  *tenanttable.Current
-	// tenantSignal is notified when the minimum version of tenants rises.
-	tenantSignal sched.Signal
-	log          *logstore.Store
-	guard        *ownership.Guard
-	verifier     *rollback.Verifier
-	cache        *cache.Cache
-	diskCache    *commitcache.Cache
-	scheduler    *pacing.Scheduler
-	trees        *tree.IndexStore
-	spillTables  *spillindex.TableStore
-	host         *shard.Set
+	config      Config
+	ctx         context.Context
+	cancel      context.CancelFunc
+	tasks       *sched.Group
+	settings    *clustersettings.Current
+	log         *logstore.Store
+	guard       *ownership.Guard
+	verifier    *rollback.Verifier
+	cache       *cache.Cache
+	diskCache   *commitcache.Cache
+	scheduler   *pacing.Scheduler
+	trees       *tree.IndexStore
+	spillTables *spillindex.TableStore
+	host        *shard.Set
 	// syncListener is host, for the sync tasks, which start before it exists.
 	syncListener    atomic.Pointer[shard.Set]
 	formats         *clusterformat.Gate
@@ -132,7 +127,7 @@ func (n *Node) open() (err error) {
 	n.settings = clustersettings.NewCurrent(c.Values)
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize,
-		CacheSize:     c.getEntryCacheSize(),
+		CacheSize:     c.MemoryCacheSize / 7 * 3,
 		EraseInterval: n.getEraseInterval(), OnSynced: n.notifySynced, OnFailure: n.fail,
 		ArchiveDelay: 2 * c.SpillDelay,
 	}
@@ -145,7 +140,6 @@ func (n *Node) open() (err error) {
 	if err = n.loadSettings(); err != nil {
 		return err
 	}
-	n.loadTenants()
 	store, err := n.openGuard()
 	if err != nil {
 		return err
@@ -157,8 +151,7 @@ func (n *Node) open() (err error) {
 	n.verifier = rollback.NewVerifier(rollback.Options{
 		Runtime: c.Runtime, Log: n.log, Store: store, Logger: c.Logger,
 		GetNodeID: func() uint64 { return n.host.NodeID() }, GetClusterID: func() uint64 { return n.host.ClusterID() },
-		GetMinimumTenantVersion: func() uint64 { return n.tenants.GetMinimumVersion() },
-		StopNode:                func(err error) { n.host.Fail(err) },
+		StopNode: func(err error) { n.host.Fail(err) },
 	})
 	if err := n.openShards(store); err != nil {
 		return err
@@ -168,13 +161,7 @@ func (n *Node) open() (err error) {
 	}
 	n.trees, err = tree.NewIndexStore(tree.Options{
 		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
-			return n.agent.PeerReader().FetchIndexPages(ctx, file, offset, false)
-		},
-		ReadNewFileFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
-			if !n.formats.IsActive(clusterformat.RoutinePeerReads) {
-				return nil, errors.ErrUnsupported
-			}
-			return n.agent.PeerReader().FetchIndexPages(ctx, file, offset, true)
+			return n.agent.PeerReader().FetchIndexPages(ctx, file, offset)
 		},
 		ReadPeerCaches: func(ctx context.Context, id string, version, low, high uint64) ([]format.Commit, error) {
 			return n.agent.PeerReader().FetchCachedCommits(ctx, id, version, low, high)
@@ -213,7 +200,6 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 			return n.agent.ConfirmSettings(ctx, values)
 		},
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
-		Tenants:      n.tenants,
 		FragmentSize: c.FragmentSize, Formats: n.formats, PinLimit: c.MemoryCacheSize / 7 * 4,
 	})
 	n.partitionShards = n.partitions.NewShards(n.host, storedTables)
@@ -225,10 +211,9 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds,
 		DeadNodeTimeout: c.DeadNodeTimeout,
 		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: n.describeProcess,
-		FlushInterval: cmp.Or(c.FlushInterval, timeouts.FlushInterval),
-		Guard:         store, RefusesConnection: c.RefusesConnection,
+		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
-		Formats: n.formats, TenantMinimumSignal: n.tenantSignal,
+		Formats: n.formats,
 		GetCacheErasedUntil: func() time.Duration {
 			return min(n.diskCache.GetErasedUntil(), n.trees.GetErasedUntil())
 		},

@@ -9,9 +9,6 @@ func (n *Node) CompletePipelineOptions(options frontend.Options) frontend.Option
 	options.Address, options.GetReadiness = n.config.Address, n.GetReadiness
 	options.Backend, options.Leaderships = n.Backend(), n.Leaderships()
 	options.GetRoutes, options.CheckPeer = n.Agent().GetRoutes, n.Agent().Upgrader().CheckPeer
-	options.Tenants, options.TenantEditor = n.tenants, n.agent.Tenants()
-	options.IsControllerLeader = n.agent.Tenants().IsLeading
-	options.Policies, options.Quotas = n.partitions.GetQuotaState()
 	options.SlowRequestThreshold = n.config.SlowRequestThreshold
 	return options
 }

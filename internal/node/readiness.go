@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -73,9 +72,6 @@ func (n *Node) monitorReadiness() error {
 }
 
 func (n *Node) checkReplicas() error {
-	if n.tenants.IsStale() {
-		return tenanttable.ErrStale
-	}
 	if err := n.agent.CheckMembership(); err != nil {
 		return err
 	}

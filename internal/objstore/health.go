@@ -58,12 +58,10 @@ func (h *Health) HasVersioning() bool { return h.hasVersioning.Load() }
 // recordVersionID takes the x-amz-version-id header of a GET, which needs no permission to read the bucket's settings.
 // That of a PUT proves nothing, because Cloudflare R2 is reported to send it without versioning.
 func (h *Health) recordVersionID(versionID string) {
-	if isVersionID(versionID) {
+	if versionID != "" && versionID != "null" {
 		h.hasVersioning.Store(true)
 	}
 }
-
-func isVersionID(header string) bool { return header != "" && header != "null" }
 
 func (h *Health) recordResult(operation string, err error, now time.Time) {
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange) {

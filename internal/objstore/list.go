@@ -4,11 +4,7 @@ import "context"
 
 // ListAll calls visit for each object with prefix, in key order, and stops at the first error.
 func ListAll(ctx context.Context, store Store, prefix string, visit func(ObjectInfo) error) error {
-	return ListAfter(ctx, store, prefix, "", visit)
-}
-
-// ListAfter is ListAll for the keys that sort after startAfter.
-func ListAfter(ctx context.Context, store Store, prefix, startAfter string, visit func(ObjectInfo) error) error {
+	startAfter := ""
 	for {
 		objects, hasMore, err := store.List(ctx, prefix, startAfter)
 		if err != nil {

@@ -5,10 +5,7 @@ import (
 	"net/http"
 )
 
-type (
-	unknownOutcomeKey struct{}
-	throttlingKey     struct{}
-)
+type unknownOutcomeKey struct{}
 
 // IsRefusal reports whether the store has rejected a request in a way that a retry does not change, as for
 // credentials without the permission.
@@ -29,22 +26,7 @@ func WithUnknownOutcomeHandler(ctx context.Context, handler func()) context.Cont
 	return context.WithValue(ctx, unknownOutcomeKey{}, handler)
 }
 
-// WithThrottlingHandler returns a context in which a store calls handler after each attempt that was throttled.
-func WithThrottlingHandler(ctx context.Context, handler func()) context.Context {
-	return context.WithValue(ctx, throttlingKey{}, handler)
-}
-
-// ReportThrottling calls the handler of WithThrottlingHandler, if ctx has one.
-func ReportThrottling(ctx context.Context) {
-	if handler, hasHandler := ctx.Value(throttlingKey{}).(func()); hasHandler {
-		handler()
-	}
-}
-
 func reportFailedAttempt(ctx context.Context, err error) {
-	if isThrottling(err) {
-		ReportThrottling(ctx)
-	}
 	handler, hasHandler := ctx.Value(unknownOutcomeKey{}).(func())
 	if hasHandler && !IsRefusal(err) && getErrorCode(err) != "SlowDown" {
 		handler()

@@ -31,8 +31,8 @@ func (w *writer) checkIndexBudget(write *backend.Write, head format.Head) *pb.Er
 
 // admitToBacklog returns buffer_full unless both the partition's backlog and the node's buffer can take write.
 func (w *writer) admitToBacklog(write session.Request, quorumLevel buffer.Level) *pb.Error {
-	limiter, size := w.partition.flushes.GetBacklogLimiter(), getAdmissionSize(write.Write)
-	retryAfter := limiter.GetRetryDelay(w.shard.host.Now(), size, w.node.Budget.IsLightClient(write.ClientKey))
+	limiter := w.partition.flushes.GetBacklogLimiter()
+	retryAfter := limiter.GetRetryDelay(w.shard.host.Now(), w.node.Budget.IsLightClient(write.ClientKey))
 	if retryAfter > 0 && !write.IsDelete {
 		err := w.newBufferFullError(retryAfter)
 		err.Message = "commits are throttled to the rate of the object store, because a longer flush backlog " +
@@ -42,7 +42,7 @@ func (w *writer) admitToBacklog(write session.Request, quorumLevel buffer.Level)
 	if err := w.admit(write.Write, w.state.GetSessionBytes(write), quorumLevel); err != nil {
 		return err
 	}
-	limiter.ChargeBytes(size)
+	limiter.ChargeBytes(getAdmissionSize(write.Write))
 	return nil
 }
 

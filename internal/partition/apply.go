@@ -85,7 +85,6 @@ func (p *partition) applyManifestEffect(index uint64, effect logentry.Effect) er
 }
 
 func (p *partition) setManifest(manifest *format.Manifest) {
-	p.observeRoutingKeys(manifest)
 	p.state.Manifest, p.state.Unpublished = manifest, append(p.state.Unpublished, manifest)
 	p.recordManifestTime()
 }

@@ -26,7 +26,6 @@ func (p *partition) publishWrites(entry []byte) {
 	if p.reads.HasSubscribers {
 		p.publishChange(&session.AppliedWrites{
 			Records: logentry.NewRecordReader(entry), HistoryVersion: p.state.Manifest.HistoryVersion,
-			Scheme: keyspace.GetScheme(p.state.Manifest),
 		})
 	}
 }
@@ -45,6 +44,6 @@ func (p *partition) endWatches() {
 	p.reads.WakeAllWatches()
 	if p.reads.HasSubscribers {
 		p.reads.HasSubscribers = false
-		p.publishChange(&session.LostRange{Hashes: keyspace.GetSessionRange(p.state.Manifest)})
+		p.publishChange(&session.LostRange{Hashes: keyspace.GetRange(p.state.Manifest)})
 	}
 }

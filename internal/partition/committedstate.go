@@ -5,7 +5,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
-	"github.com/qcommit/qcommit/internal/api/policy"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/read"
@@ -13,16 +12,16 @@ import (
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // committedState implements session.CommittedState.
 type committedState struct {
 	partition *partition
 	state     *replica.State
-	// These belong to the write that is being evaluated.
+	// pages and quorumLevel belong to the write that is being evaluated.
 	pages       tree.Pages
 	quorumLevel buffer.Level
-	policies    []policy.Policy
 }
 
 func (c *committedState) GetHead(sessionID string, key session.Key) (format.Head, error) {
@@ -83,4 +82,11 @@ func (c *committedState) GetHistoryVersion() uint64 { return c.state.Manifest.Hi
 
 func (c *committedState) GetEpochBase() uint64 {
 	return format.GetEpochBase(c.state.Node.GetOriginID())
+}
+
+func (c *committedState) AdmitWrite(write session.Request, head format.Head) *pb.Error {
+	if err := c.partition.writer.checkIndexBudget(write.Write, head); err != nil {
+		return err
+	}
+	return c.partition.writer.admitToBacklog(write, c.quorumLevel)
 }

@@ -19,7 +19,6 @@ func (s *Shard) newNotLeaderError(hash uint64) *pb.Error {
 		return err
 	}
 	err.Route = &pb.Route{FirstHash: p.state.Group.ID(), LastHash: p.state.Manifest.LastHash}
-	err.Route.HasRoutingKeys = s.node.HasRoutingKeys.Load()
 	for _, member := range p.state.Group.GetSuccession() {
 		err.Route.Addresses = append(err.Route.Addresses, s.host.Connections().GetAddress(member))
 	}

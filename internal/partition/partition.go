@@ -59,7 +59,6 @@ func (p *partition) Process() {
 	if p.writer == nil && !p.state.Group.IsBlocked() {
 		p.endWatches() // A blocked leader accepts watches, and loses its leadership without SetLeading.
 	}
-	p.advanceRoutingKeys()
 	p.flushes.Advance()
 	p.processWrites()
 }
@@ -71,7 +70,6 @@ func (p *partition) Restore(index uint64, state []byte) error {
 		return err
 	}
 	p.createSkippedHalves(manifest.Depth)
-	p.observeRoutingKeys(manifest)
 	p.releaseState()
 	p.state.Manifest, p.state.Published, p.state.Unpublished = manifest, manifest, nil
 	p.state.IsPublicationPending = logentry.PrecedesPublication(manifest, index)

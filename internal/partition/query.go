@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/flush"
 	"github.com/qcommit/qcommit/internal/partition/read"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -43,7 +44,7 @@ func (s *Shard) ConfirmLeader(hash uint64, confirmedGroup *replication.Group, ca
 
 // startRead answers a submitted read with its snapshot, after a barrier.
 func (s *Shard) startRead(request *pb.ReadRequest, sink backend.Sink, arrivedAt time.Duration) {
-	hash := s.node.GetRoutingHash(request.SessionId)
+	hash := uint64(keyspace.HashSessionID(request.SessionId))
 	s.ConfirmLeader(hash, nil, func(leader *read.Replica, err error) {
 		var snapshot *read.Snapshot
 		if err == nil {
@@ -91,16 +92,11 @@ func (s *Shard) FlushPartition(
 		if p.writer == nil {
 			return nil, p.newStalledError()
 		}
-		if err := p.state.CheckPrefix(""); err != nil && request.SessionId == "" {
-			return nil, err
-		} else if err := p.state.CheckSessionID(request.SessionId); err != nil {
-			return nil, err
-		}
-		response.LastHash, response.HasRoutingKeys = p.state.Manifest.LastHash, p.state.Manifest.HasRoutingKeys
+		response.LastHash = p.state.Manifest.LastHash
 		return p.flushes.RequestFlush(), nil
 	}
 	for {
-		publication, err := read.QueryLeader(s.reader, s.getFlushHash(request), nil, requestFlush)
+		publication, err := read.QueryLeader(s.reader, request.FirstHash, nil, requestFlush)
 		if err != nil {
 			return nil, err
 		}
@@ -110,11 +106,4 @@ func (s *Shard) FlushPartition(
 			return nil, err
 		}
 	}
-}
-
-func (s *Shard) getFlushHash(request *pb.FlushPartitionRequest) uint64 {
-	if request.SessionId != "" {
-		return s.node.GetRoutingHash(request.SessionId)
-	}
-	return request.FirstHash
 }

@@ -23,9 +23,6 @@ type Report struct {
 	OldestPendingErasure int64
 	// HasUnpublishedGeneration is true from a recovery until the publication of its first manifest.
 	HasUnpublishedGeneration bool
-	// These are the fields of controllerpb.GroupReport.
-	HasRoutingKeys                        bool
-	RoutingKeyStep, RefusedRoutingKeyStep uint32
 }
 
 // GetReports describes the replicas that have state, sorted by first hash.
@@ -46,8 +43,6 @@ func (p *partition) getReport() Report {
 		CommitCount: p.commitCount, ReadCount: p.readCount, WrittenBytes: p.writtenBytes,
 		BufferedBytes: state.BufferedBytes, StoredBytes: format.GetStoredBytes(state.Manifest),
 		OldestUnflushedAge: state.GetReportedUnflushedAge(), OldestPendingErasure: state.GetOldestPendingErasure(),
-		HasRoutingKeys: state.Tree != nil && state.Tree.Manifest().HasRoutingKeys,
-		RoutingKeyStep: p.getReportedRoutingKeyStep(), RefusedRoutingKeyStep: p.getRefusedRoutingKeyStep(),
 	}
 }
 

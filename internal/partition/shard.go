@@ -44,8 +44,7 @@ type Shard struct {
 	// results leave the event loop at the end of each iteration.
 	results                         backend.ResultBatch
 	nextUpdate, nextManifestTimesAt time.Duration
-	// All partitions reuse the fields below.
-	spareWrites    spareWrites
+	// All partitions reuse entryBuffer and appliedRecords.
 	entryBuffer    []byte
 	appliedRecords session.RecordBatch
 }

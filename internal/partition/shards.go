@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/shard"
@@ -47,7 +48,7 @@ func (s *Shards) GetShard(index int) *Shard { return s.shards[index] }
 func (s *Shards) findShard(hash uint64) *Shard { return s.shards[s.table.FindShardOfHash(hash)] }
 
 func (s *Shards) findSessionShard(sessionID string) *Shard {
-	return s.findShard(s.manager.node.GetRoutingHash(sessionID))
+	return s.findShard(uint64(keyspace.HashSessionID(sessionID)))
 }
 
 // GetRoundInterval implements backend.Backend.
@@ -84,7 +85,7 @@ func (s *Shards) ListChanges(ctx context.Context, request *pb.ListChangesRequest
 func (s *Shards) FlushPartition(
 	ctx context.Context, request *pb.FlushPartitionRequest,
 ) (*pb.FlushPartitionResponse, error) {
-	return s.findShard(s.shards[0].getFlushHash(request)).FlushPartition(ctx, request)
+	return s.findShard(request.FirstHash).FlushPartition(ctx, request)
 }
 
 // CompareLogWithBucket is that of Shard. Any task may call it.
@@ -173,7 +174,6 @@ func (s *Shards) Submit(submissions ...backend.Submission) {
 		return
 	}
 	var batches shardBatches
-	scheme := s.manager.node.GetScheme()
 	for _, submission := range submissions {
 		if submission.Read != nil || len(submission.Writes) == 0 {
 			index, part := 0, submission
@@ -184,8 +184,8 @@ func (s *Shards) Submit(submissions ...backend.Submission) {
 		}
 		// Consecutive writes to one shard stay in the caller's array.
 		for writes := submission.Writes; len(writes) > 0; {
-			index, count := s.table.FindShardOfHash(writes[0].GetRoutingHash(scheme)), 1
-			for count < len(writes) && s.table.FindShardOfHash(writes[count].GetRoutingHash(scheme)) == index {
+			index, count := s.table.FindShardOfHash(uint64(writes[0].SessionHash)), 1
+			for count < len(writes) && s.table.FindShardOfHash(uint64(writes[count].SessionHash)) == index {
 				count++
 			}
 			batches.addSubmission(index, backend.Submission{Writes: writes[:count], Sink: submission.Sink},

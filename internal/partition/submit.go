@@ -21,10 +21,9 @@ func (s *Shard) Submit(submissions ...backend.Submission) {
 
 func (s *Shard) startSubmissions(batch submissionBatch) {
 	submissions, arrivedAt := batch.submissions, batch.arrivedAt
-	requestCount, writeCount, watchCount := 0, 0, 0
+	requestCount, watchCount := 0, 0
 	for _, submission := range submissions {
 		requestCount += max(1, len(submission.Writes))
-		writeCount += len(submission.Writes)
 		if submission.Read.GetWaitMs() > 0 || submission.Read.GetPushCredit() > 0 {
 			watchCount++
 		}
@@ -40,14 +39,13 @@ func (s *Shard) startSubmissions(batch submissionBatch) {
 	}
 	// A watcher's request follows a commit, so it would make a single writer wait for rounds that nobody shares.
 	s.pacer.addSubmissions(s.host.Now(), len(submissions)-watchCount)
-	s.node.Scheduler.Bursts.RecordRequests(requestCount, writeCount)
+	s.node.Scheduler.Bursts.RecordRequests(requestCount)
 }
 
 func (s *Shard) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {
-	hash := write.GetRoutingHash(s.node.GetScheme())
-	p := s.findPartition(hash)
+	p := s.findPartition(uint64(write.SessionHash))
 	if p == nil {
-		s.respond(sink, &pb.Response{Id: write.RequestID, Error: s.newNotLeaderError(hash)})
+		s.respond(sink, &pb.Response{Id: write.RequestID, Error: s.newNotLeaderError(uint64(write.SessionHash))})
 		return
 	}
 	p.queue = append(p.queue, queuedWrite{

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/partition/replica"
@@ -64,9 +62,6 @@ type writer struct {
 	evaluator *session.Evaluator
 	// lastHash shrinks when a split is proposed.
 	lastHash uint64
-	// initialTenantVersion is the minimum version of the tenant table at the election. A write that has waited for that
-	// can have been authorized before the node learned of a change.
-	initialTenantVersion uint64
 
 	proposals     []proposal
 	proposedBytes int
@@ -76,7 +71,6 @@ type writer struct {
 	syncCallback func()
 	largeWrites  largeWrites
 	pageLoads    pageLoads
-	routingKeys  routingKeySwitch
 }
 
 func newWriter(p *partition) *writer {
@@ -87,7 +81,6 @@ func newWriter(p *partition) *writer {
 	w.evaluator = session.NewEvaluator(&w.committed, max(p.state.LastVersion, p.state.Manifest.HistoryVersion))
 	w.pageLoads = pageLoads{handler: w, wakeGroup: p.state.Group.Wake}
 	w.syncCallback = w.recordSync
-	w.initialTenantVersion = w.node.Tenants.GetMinimumVersion()
 	return w
 }
 
@@ -140,7 +133,7 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	now := w.state.Group.GetCommitTime().UnixMicro()
 	baseTime := w.state.Group.LimitCommitTime(now)
 	entry := logentry.AppendWritesHeader(w.shard.entryBuffer[:0], baseTime)
-	accepted := w.shard.spareWrites.takeSlice(min(len(queue), maxSpareWriteCount))
+	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumLevel := w.state.Group.GetQuorumLevel()
 	for offset, write := range queue {
 		if offset%session.PrefetchCount == 0 {
@@ -171,8 +164,6 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		w.shard.host.AfterSync(w.syncCallback)
 		w.proposedBytes += len(entry)
 		w.metrics.queueDuration.Observe((w.shard.host.Now() - accepted[0].arrivedAt).Seconds())
-	} else {
-		w.shard.spareWrites.addSlice(accepted)
 	}
 	return consumedCount
 }
@@ -180,8 +171,7 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 // recordSync runs once for each proposal, in their order.
 func (w *writer) recordSync() {
 	if index := len(w.proposals) - w.unsyncedCount; index >= 0 {
-		// The event loop can have read its clock before the sync ended.
-		w.proposals[index].syncedAt = w.node.Runtime.Elapsed()
+		w.proposals[index].syncedAt = w.shard.host.Now()
 	}
 	w.unsyncedCount--
 }
@@ -190,22 +180,8 @@ func (w *writer) recordSync() {
 func (w *writer) acceptWrite(
 	write queuedWrite, now, commitTime int64, quorumLevel buffer.Level, r *session.Record,
 ) bool {
-	hasRoutingKey := keyspace.HasRoutingKey(write.SessionID)
-	if hasRoutingKey && (w.routingKeys.isReserved(w.state.Manifest) || !w.state.ServesRoutingKeyIDs()) {
-		w.refuse(write, replica.ErrSwitchingRoutingKeys)
-		return false
-	}
-	if hasRoutingKey {
-		w.evaluator.SkipVersions(w.state.Manifest.RoutingKeyVersion)
-	}
-	// The hash is also below the range if the node has learned of routing keys since it queued the write.
-	hash := write.GetRoutingHash(keyspace.GetScheme(w.state.Manifest))
-	if hash > w.lastHash || hash < w.state.Group.ID() {
-		w.refuse(write, w.shard.newNotLeaderError(hash))
-		return false
-	}
-	if w.node.Tenants.IsStale() || write.HasToken && write.TenantVersion < w.initialTenantVersion {
-		w.refuse(write, tenanttable.ErrStale)
+	if uint64(write.SessionHash) > w.lastHash {
+		w.refuse(write, w.shard.newNotLeaderError(uint64(write.SessionHash)))
 		return false
 	}
 	if session.IsFutureCommitID(write.CommitIDTime, now) && !w.state.Group.IsCommitTimeConfirmed() {
@@ -223,7 +199,6 @@ func (w *writer) acceptWrite(
 	case result.IndexError != nil:
 		w.handleIndexError(write, result.IndexError)
 	}
-	w.routingKeys.hasKeyedWrite = w.routingKeys.hasKeyedWrite || hasRoutingKey && result.IsAccepted()
 	return result.IsAccepted()
 }
 
@@ -235,8 +210,7 @@ func (w *writer) refuse(write queuedWrite, err *pb.Error) {
 func (w *writer) respondAfterBarrier(write queuedWrite, response *pb.Response) {
 	w.state.Group.Barrier(func(isConfirmed bool) {
 		if !isConfirmed {
-			hash := write.GetRoutingHash(w.node.GetScheme())
-			response = &pb.Response{Id: write.RequestID, Error: w.partition.newBarrierError(hash)}
+			response = &pb.Response{Id: write.RequestID, Error: w.partition.newBarrierError(uint64(write.SessionHash))}
 		}
 		w.shard.respond(write.sink, response)
 	})
@@ -265,7 +239,6 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 		times.Submitted = write.arrivedAt
 		w.shard.results.AddReplicatedWrite(write.sink, response, times)
 	}
-	w.shard.spareWrites.addSlice(completed.writes)
 	w.node.Budget.ChargeOverhead(bufferedSize)
 	w.partition.flushes.GetBacklogLimiter().ChargeBytes(bufferedSize)
 	w.metrics.writes.Add(float64(len(completed.writes)))

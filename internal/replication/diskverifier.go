@@ -31,8 +31,6 @@ type DiskVerifier interface {
 type DiskState struct {
 	// IsVerified is true once the record has agreed with the disk in this boot.
 	IsVerified bool
-	// MayLackTenantChanges is true until the node's minimum version of the tenant table is that of the bucket.
-	MayLackTenantChanges bool
 	// HasUnverifiedSuspension is true if the process was suspended since the last such read.
 	HasUnverifiedSuspension bool
 	// IsBlocked is true while the node must drop all Raft messages, because its cluster may have been replaced.

@@ -28,13 +28,8 @@ func (v pendingVoters) recordEntries(entries []*raftpb.Entry) error {
 		if err != nil {
 			return err
 		}
-		// A second record of one entry would look like a later membership.
-		isObsolete := func(earlier *rpb.Membership) bool {
-			return earlier.Index <= v.membership.Index ||
-				earlier.Index == membership.Index && earlier.Term == membership.Term
-		}
-		v.metadata.AppendedMemberships = append(
-			slices.DeleteFunc(v.metadata.AppendedMemberships, isObsolete), membership)
+		v.metadata.AppendedMemberships = append(slices.DeleteFunc(v.metadata.AppendedMemberships,
+			func(earlier *rpb.Membership) bool { return earlier.Index <= v.membership.Index }), membership)
 		v.log.SetMetadata(encode(v.metadata))
 	}
 	return nil

@@ -49,10 +49,6 @@ func (call *call) fillRequest(request *pb.Request, now time.Duration) {
 		Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
 		DeletePrefix: call.request.DeletePrefix, TokenName: call.request.TokenName,
 		WatchPrefix: call.request.WatchPrefix, ListChanges: call.request.ListChanges,
-		SetPolicy: call.request.SetPolicy, GetPolicy: call.request.GetPolicy, GetUsage: call.request.GetUsage,
-		NodeQuery:  call.request.NodeQuery,
-		IssueToken: call.request.IssueToken, RevokeToken: call.request.RevokeToken, ListTokens: call.request.ListTokens,
-		Token: call.request.Token, TokenReference: call.request.TokenReference,
 		PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: getMillisecondsUntil(call.deadline, now),
 	}
 	backend.MoveToVersionedField(request)
@@ -83,7 +79,7 @@ func (call *call) endAttemptLocked() {
 	call.attempt.stream.inFlightCount--
 	call.queue.inFlightCount--
 	if call.attempt.credits != nil {
-		call.attempt.credits.removeWrite(call.request.Token)
+		call.attempt.credits.writeCount--
 	}
 }
 

@@ -43,10 +43,9 @@ type call struct {
 	request             pb.Request
 	commit              pb.CommitRequest
 	sessionID           string
-	sessionHash         keyspace.SessionHash
+	hash                uint64
 	class               streamClass
 	hasCallerCommitID   bool
-	capacity            *capacity
 	hasWeight           bool
 	weight              int64
 	ctx                 context.Context
@@ -57,8 +56,6 @@ type call struct {
 	// subscription is nil unless the request has push_credit.
 	subscription *Subscription
 
-	// hash selects the partition.
-	hash         uint64
 	state        callState
 	queue        *queue
 	slot         uint32
@@ -82,24 +79,15 @@ type call struct {
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
 func (call *call) setSession(sessionID string, class streamClass) {
-	call.sessionID, call.class, call.sessionHash = sessionID, class, keyspace.HashSessionID(sessionID)
-	call.hash = uint64(call.sessionHash)
-}
-
-// applyScheme updates the hash of a call for a session.
-func (call *call) applyScheme(scheme keyspace.Scheme) {
-	if call.sessionID != "" {
-		call.hash = uint64(scheme.DeriveRoutingHash(call.sessionID, call.sessionHash))
-	}
+	call.sessionID, call.hash, call.class = sessionID, uint64(keyspace.HashSessionID(sessionID)), class
 }
 
 func (call *call) isWrite() bool { return call.request.Commit != nil || call.request.Delete != nil }
 
 // getSize returns about the size of the encoded request.
 func (call *call) getSize() int {
-	return len(call.commit.Payload) + len(call.commit.Metadata) + len(call.sessionID) + len(call.request.Token) +
-		len(call.request.DeletePrefix.GetCursor()) + len(call.request.WatchPrefix.GetCursor()) +
-		len(call.request.NodeQuery.GetBody()) + 64
+	return len(call.commit.Payload) + len(call.commit.Metadata) + len(call.sessionID) +
+		len(call.request.DeletePrefix.GetCursor()) + len(call.request.WatchPrefix.GetCursor()) + 64
 }
 
 func (call *call) getCommitID() string {
@@ -112,7 +100,7 @@ func (call *call) getWaitDuration() time.Duration {
 }
 
 // execute submits call and waits for its result.
-func (d dispatcherView) execute(ctx context.Context, call *call) (*pb.Response, error) {
+func (d *dispatcher) execute(ctx context.Context, call *call) (*pb.Response, error) {
 	call.done = d.signals.Get().(sched.Signal)
 	defer d.signals.Put(call.done)
 	if !call.isWrite() {
@@ -132,11 +120,8 @@ func (d dispatcherView) execute(ctx context.Context, call *call) (*pb.Response, 
 }
 
 // submit queues call. After an error, call had no effect and does not complete.
-func (d dispatcherView) submit(ctx context.Context, call *call) error {
+func (d *dispatcher) submit(ctx context.Context, call *call) error {
 	call.ctx, call.startTime = ctx, d.runtime.Elapsed()
-	if call.request.Token, call.capacity = d.token, d.capacity; d.options.GetRoutes != nil {
-		call.request.TokenReference = backend.GetTokenReference(ctx)
-	}
 	timeout, hasTimeout := sched.GetRemainingTime(ctx, d.runtime)
 	if !hasTimeout {
 		forwardedTimeout := time.Duration(call.request.TimeoutMs) * time.Millisecond
@@ -149,11 +134,11 @@ func (d dispatcherView) submit(ctx context.Context, call *call) error {
 			call.isFirstSendInherited = true
 		}
 	}
-	if err := call.capacity.acquireWeight(ctx, call); err != nil {
+	if err := d.capacity.acquireWeight(ctx, call); err != nil {
 		return err
 	}
 	if !d.post(call) {
-		call.capacity.releaseWeight(call.weight)
+		d.capacity.releaseWeight(call.weight)
 		return call.newInterruptionError(ErrClosed, nil)
 	}
 	return nil

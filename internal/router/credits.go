@@ -12,17 +12,11 @@ const (
 	maxSilentSweepCount = int(timeouts.OverdueAttempt / timeouts.SweepInterval)
 	// minSilentLimit leaves a client of a low rate alone, to which a node that is merely slow often sends nothing.
 	minSilentLimit = 4
-	// minSharedLimit leaves credit for the other tokens beside the slow write of one.
-	minSharedLimit = 2
 )
 
 // creditWindow bounds the writes in flight to a partition whose leader has been overloaded. The excess waits here,
 // where it costs the node nothing and cannot end with an unknown outcome. docs/sdk-rules.md has the rules.
 type creditWindow struct {
-	// token is that of Request.Token.
-	token string
-	// writingTokens is nil unless this is partition.sharedCredits. It has the token of each write in flight.
-	writingTokens map[string]struct{}
 	// limit is 0 until a node withholds credit. It then bounds writeCount, which counts the attempts in flight.
 	limit, writeCount int
 	// waitingQueues is in arrival order, and may have queues that no longer have an unsent call.
@@ -32,37 +26,21 @@ type creditWindow struct {
 	// isOverloaded is set from withheld credit, and hasRefused from the failure of a waiting call, until a sweep finds
 	// unused credit.
 	isOverloaded, hasRefused bool
-	// wasLastWithheld describes the last response to a write.
-	wasLastWithheld bool
 	// silentSweepCount counts the sweeps since the last response, or since the last one without a write in flight.
 	silentSweepCount int
 }
 
 func (w *creditWindow) hasCredit() bool { return w.limit == 0 || w.writeCount < w.limit }
 
-func (w *creditWindow) addWrite(token string) {
-	if w.writeCount++; w.writingTokens != nil {
-		w.writingTokens[token] = struct{}{}
-	}
-}
-
-func (w *creditWindow) removeWrite(token string) {
-	w.writeCount--
-	delete(w.writingTokens, token)
-}
-
 // addResponse precedes the end of the answered attempt, which is a write.
 func (w *creditWindow) addResponse(response *pb.Response) {
-	w.silentSweepCount, w.wasLastWithheld = 0, response.WithholdsCredit || isOverload(response.Error)
+	w.silentSweepCount = 0
 	switch {
-	case w.wasLastWithheld:
+	case response.WithholdsCredit || isOverload(response.Error):
 		if w.hasCredit() {
 			w.limit = w.writeCount
 		}
 		w.limit, w.isOverloaded = max(1, w.limit-1), true
-		if w.writingTokens != nil {
-			w.limit = max(minSharedLimit, w.limit)
-		}
 	case w.limit > 0:
 		w.limit++
 	}
@@ -71,23 +49,22 @@ func (w *creditWindow) addResponse(response *pb.Response) {
 // takesCredit is false for a large write, which would keep the small ones waiting for its transfer.
 func (call *call) takesCredit() bool { return call.isWrite() && call.class == smallWrites }
 
-// needsCredit is true for a short read too, which takes no credit, once the node has withheld it. The read would
-// otherwise be served in full during an overload, at the cost of the writes. Silence does not stop a read, which needs
-// neither a sync nor buffer space. A write with an unknown outcome can no longer be refused.
-func (w *creditWindow) needsCredit(call *call) bool {
+// needsCredit is true for a short read too, which takes no credit. It would otherwise be served in full during an
+// overload, at the cost of the writes. A write with an unknown outcome can no longer be refused.
+func (call *call) needsCredit() bool {
 	if call.isWrite() {
 		return call.takesCredit() && !call.isOutcomeUnknown
 	}
-	return (w.isOverloaded || w.wasLastWithheld) && call.sessionID != "" && call.getWaitDuration() == 0
+	return call.sessionID != "" && call.getWaitDuration() == 0
 }
 
 // checkCredit reports whether call, the next one of q, may be sent. Otherwise it makes q wait.
 func (w *creditWindow) checkCredit(q *queue, call *call) (maySend bool) {
-	if w.hasCredit() && (len(w.waitingQueues) == 0 || w.isSpending) || !w.needsCredit(call) {
+	if w.hasCredit() && (len(w.waitingQueues) == 0 || w.isSpending) || !call.needsCredit() {
 		return true
 	}
-	if q.awaitedCredits == nil {
-		q.awaitedCredits, w.waitingQueues = w, append(w.waitingQueues, q)
+	if !q.isWaitingForCredit {
+		q.isWaitingForCredit, w.waitingQueues = true, append(w.waitingQueues, q)
 	}
 	return false
 }
@@ -106,7 +83,7 @@ func (d *dispatcher) spendCreditsLocked(w *creditWindow) {
 		} else {
 			w.waitingQueues[0], w.waitingQueues = nil, w.waitingQueues[1:]
 		}
-		q.awaitedCredits, w.isSpending = nil, true
+		q.isWaitingForCredit, w.isSpending = false, true
 		d.advanceLocked(q)
 		w.isSpending = false
 	}
@@ -134,16 +111,14 @@ func (call *call) getOverloadDeadline() time.Duration {
 }
 
 // isCreditOverdue reports whether call waits for credit with too little time left for a certain response.
-func (call *call) isCreditOverdue(now time.Duration) bool {
-	if call.state != callWaiting || now < call.getOverloadDeadline() {
-		return false
-	}
-	credits := call.queue.awaitedCredits
-	return credits != nil && credits.isOverloaded && credits.needsCredit(call)
+func (d *dispatcher) isCreditOverdue(call *call, now time.Duration) bool {
+	return call.state == callWaiting && now >= call.getOverloadDeadline() &&
+		call.queue.isWaitingForCredit && call.needsCredit() &&
+		d.partitions.findPartition(call.hash).credits.isOverloaded
 }
 
 func (d *dispatcher) refuseWaitingCallLocked(call *call) {
-	call.queue.awaitedCredits.hasRefused = true
+	d.partitions.findPartition(call.hash).credits.hasRefused = true
 	details := newUnavailableError("the partition's leader is overloaded, and has granted no credit for the request")
 	details.RetryAfterMs = uint32(timeouts.OverloadRetryDelay.Milliseconds())
 	d.failLocked(call, NewRequestError(details))

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -31,8 +30,6 @@ type dispatcher struct {
 	closure *sched.Future[struct{}]
 	// signals holds values of sched.Signal without a pending notification.
 	signals sync.Pool
-	// hasRoutingKeys changes only while mutex is held.
-	hasRoutingKeys atomic.Bool
 
 	// mutex guards the fields below, and every call, queue, partition and stream that they reference.
 	mutex    sync.Mutex
@@ -45,7 +42,7 @@ type dispatcher struct {
 	pending          callTable
 	isSweepScheduled bool
 	results          resultReporter
-	writeQueues      map[queueKey]*queue
+	writeQueues      map[string]*queue
 	// freeQueues avoids allocation, and with it garbage collection work, while the mutex is held.
 	freeQueues []*queue
 	partitions partitionTable
@@ -60,15 +57,14 @@ func newDispatcher(options Options) *dispatcher {
 		tasks:       sched.NewGroup(options.Runtime, 0),
 		signals:     sync.Pool{New: func() any { return options.Runtime.NewSignal() }},
 		closure:     sched.NewFuture[struct{}](options.Runtime),
-		writeQueues: map[queueKey]*queue{},
+		writeQueues: map[string]*queue{},
 		partitions:  partitionTable{{lastHash: math.MaxUint64}},
 	}
-	hello := &pb.Hello{Token: options.Token, SupportsRoutingKeys: true}
-	d.dialer = dialer{options: &d.options, random: d.random, hello: hello}
+	d.dialer = dialer{options: &d.options, random: d.random, hello: &pb.Hello{Token: options.Token}}
 	if !options.DisableGateways {
 		d.dialer.hello.GatewaySeed = d.random.Uint32() | 1
 	}
-	d.results = resultReporter{tasks: d.tasks, mutex: &d.mutex}
+	d.results = resultReporter{capacity: d.capacity, tasks: d.tasks, mutex: &d.mutex}
 	d.streams = streamPool{dispatcher: d, byKey: map[streamKey]*stream{}}
 	d.refresher = mapRefresher{dispatcher: d, refreshTime: -timeouts.MaxMapRefreshInterval}
 	d.lifetime, d.endLifetime = context.WithCancel(context.Background())

@@ -18,14 +18,14 @@ import (
 // fanOutParallelism bounds the concurrent partition requests of one List or Flush.
 const fanOutParallelism = 128
 
-// visitPartitions calls visit concurrently until the calls have covered every hash of total once. visit
+// visitPartitions calls visit concurrently until the calls have covered every hash once. visit
 // covers a prefix of its range, less than all of it after a split, and returns the last hash covered.
 func (r *Router) visitPartitions(
-	ctx context.Context, total keyspace.Range, visit func(context.Context, keyspace.Range) (lastHash uint64, err error),
+	ctx context.Context, visit func(context.Context, keyspace.Range) (lastHash uint64, err error),
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for remaining := []keyspace.Range{total}; len(remaining) > 0; {
+	for remaining := []keyspace.Range{keyspace.AllHashes}; len(remaining) > 0; {
 		ranges := r.divideRanges(remaining)
 		lastHashes := make([]uint64, len(ranges))
 		var firstError error
@@ -58,38 +58,6 @@ func (r *Router) visitPartitions(
 	return nil
 }
 
-// getPrefixRange returns the hashes of the sessions with prefix. Only a prefix with a routing key waits for the
-// first partition map.
-func (r *Router) getPrefixRange(ctx context.Context, prefix string) keyspace.Range {
-	if d := r.dispatcher; keyspace.HasRoutingKey(prefix) && !d.hasRoutingKeys.Load() {
-		d.mutex.Lock()
-		hasMap := len(d.partitions[0].addresses) > 0
-		d.mutex.Unlock()
-		if !hasMap {
-			_ = r.Connect(ctx) // After an error, the requests to all partitions report their own.
-		}
-	}
-	return r.GetScheme().GetPrefixRange(prefix)
-}
-
-// listPartition executes request, which is a part of a scan of total.
-func (r *Router) listPartition(
-	ctx context.Context, request *pb.ListPartitionRequest, total keyspace.Range,
-) (*pb.ListPartitionResponse, error) {
-	response, err := r.ForwardQuery(ctx, request)
-	page, d := response.GetListPartition(), r.dispatcher
-	switch {
-	case err != nil:
-	case page.GetHasRoutingKeys() && !d.hasRoutingKeys.Load():
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.applyRoutesLocked(&pb.Route{HasRoutingKeys: true})
-	case !page.GetHasRoutingKeys() && total != keyspace.AllHashes:
-		return nil, NewRequestError(newUnavailableError("a restore has turned routing keys off during the list"))
-	}
-	return page, err
-}
-
 // divideRanges cuts ranges at the known partition boundaries.
 func (r *Router) divideRanges(ranges []keyspace.Range) (divided []keyspace.Range) {
 	r.dispatcher.mutex.Lock()
@@ -106,12 +74,11 @@ func (r *Router) divideRanges(ranges []keyspace.Range) (divided []keyspace.Range
 
 // Flush implements client.Client.Flush.
 func (r *Router) Flush(ctx context.Context, request *pb.FlushRequest) (*pb.FlushResponse, error) {
-	flushRange := func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
-		return r.flushPartition(ctx, hashes.First, "")
-	}
 	var err error
 	if request.SessionId == "" {
-		err = r.visitPartitions(ctx, keyspace.AllHashes, flushRange)
+		err = r.visitPartitions(ctx, func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
+			return r.flushPartition(ctx, hashes.First, "")
+		})
 	} else if details := backend.ValidateSessionID(request.SessionId); details != nil {
 		err = NewRequestError(details)
 	} else {
@@ -124,7 +91,10 @@ func (r *Router) Flush(ctx context.Context, request *pb.FlushRequest) (*pb.Flush
 }
 
 func (r *Router) flushPartition(ctx context.Context, hash uint64, sessionID string) (lastHash uint64, err error) {
-	response, err := r.ForwardQuery(ctx, &pb.FlushPartitionRequest{FirstHash: hash, SessionId: sessionID})
+	response, err := r.dispatcher.execute(ctx, &call{
+		request:   pb.Request{FlushPartition: &pb.FlushPartitionRequest{FirstHash: hash}},
+		sessionID: sessionID, hash: hash, class: reads,
+	})
 	return response.GetFlushPartition().GetLastHash(), err
 }
 
@@ -139,9 +109,8 @@ func (r *Router) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRes
 	}
 	limit := int(cmp.Or(request.Limit, backend.DefaultListLimit))
 	response := &pb.ListResponse{Cursor: afterKey}
-	// With routing keys, consecutive IDs can be in one partition. Each further round therefore asks for more.
-	for minLimit := 0; ; minLimit = min(4*max(minLimit, len(response.Sessions)), limit) {
-		round, err := r.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions), minLimit)
+	for {
+		round, err := r.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions), 0)
 		isRecent := request.Order == pb.ListOrder_LIST_ORDER_RECENT
 		if err == nil && isRecent && round.lastKey != "" && len(round.sessions) < limit {
 			// A page by recency is one round, because a session that changes between two would be in neither.
@@ -175,10 +144,10 @@ type listRound struct {
 }
 
 func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes keyspace.Range) {
-	lastKey, own := page.GetLastScannedId(), keyspace.SessionRange{Range: hashes, Scheme: keyspace.GetScheme(page)}
+	lastKey := page.GetLastScannedId()
 	for _, session := range page.GetSessions() {
 		// The partition can be wider than the range that the call covers.
-		if own.ContainsID(session.SessionId) {
+		if hashes.ContainsSession(keyspace.HashSessionID(session.SessionId)) {
 			r.sessions = append(r.sessions, session)
 		}
 		lastKey = max(lastKey, getSortKey(session))
@@ -193,23 +162,24 @@ func (r *Router) listAfter(
 	ctx context.Context, list *pb.ListRequest, afterKey string, expectedCount, minLimit int,
 ) (round listRound, err error) {
 	var mutex sync.Mutex // guards round
-	total := r.getPrefixRange(ctx, list.Prefix)
-	err = r.visitPartitions(ctx, total, func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
-		// IDs are usually spread evenly over the hashes, so a partition needs little more than its share.
-		share := float64(expectedCount) * float64(hashes.Last-hashes.First) / float64(total.Last-total.First)
+	err = r.visitPartitions(ctx, func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
+		// IDs are spread evenly over the hashes, so a partition needs little more than its share.
+		share := float64(expectedCount) * float64(hashes.Last-hashes.First) / math.MaxUint64
 		request := &pb.ListPartitionRequest{
 			FirstHash: hashes.First, Prefix: list.Prefix, Order: list.Order,
 			AfterSessionId: afterKey, AcceptsShortPage: true,
 			Limit: uint32(min(max(int(share+4*math.Sqrt(share))+8, minLimit), expectedCount)),
 		}
-		page, err := r.listPartition(ctx, request, total)
+		response, err := r.dispatcher.execute(ctx, &call{
+			request: pb.Request{ListPartition: request}, hash: hashes.First, class: reads,
+		})
 		if err != nil {
 			return 0, err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		round.addPage(page, hashes)
-		return page.GetLastHash(), nil
+		round.addPage(response.GetListPartition(), hashes)
+		return response.GetListPartition().GetLastHash(), nil
 	})
 	round.sessions = slices.DeleteFunc(round.sessions, func(session *pb.SessionSummary) bool {
 		return round.lastKey != "" && getSortKey(session) > round.lastKey

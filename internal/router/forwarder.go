@@ -79,13 +79,9 @@ func newQueryCall(query any) *call {
 	case *pb.ListPartitionRequest:
 		call.request.ListPartition, call.hash = query, query.FirstHash
 	case *pb.FlushPartitionRequest:
-		if call.request.FlushPartition, call.hash = query, query.FirstHash; query.SessionId != "" {
-			call.setSession(query.SessionId, reads)
-		}
+		call.request.FlushPartition, call.hash = query, query.FirstHash
 	case *pb.ListChangesRequest:
 		call.request.ListChanges, call.hash = query, query.Position.FirstHash
-	case *pb.NodeQuery:
-		call.request.NodeQuery, call.hash = query, query.Hash
 	case *pb.WatchPrefixRequest:
 		// Any node can execute the request. The hash spreads different prefixes over the nodes.
 		call.request.WatchPrefix, call.hash = query, uint64(keyspace.HashSessionID(query.Prefix))
@@ -102,7 +98,7 @@ func (r *Router) IsFailing(hash uint64) bool {
 
 // IsLeaderMissing is IsFailing for the partition of a session.
 func (r *Router) IsLeaderMissing(sessionID string) bool {
-	return r.IsFailing(uint64(r.GetScheme().GetRoutingHash(sessionID)))
+	return r.IsFailing(uint64(keyspace.HashSessionID(sessionID)))
 }
 
 // isQueuedBySession is false for a forwarded write, whose order only its preceding commit IDs determine.

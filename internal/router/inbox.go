@@ -39,14 +39,13 @@ func (d *dispatcher) post(call *call) bool {
 	return true
 }
 
-// drainAndUnlock drains the inbox. The caller also sends if that cannot block, and if it waits anyway or the stream is
-// idle. On a busy stream, its next calls may share the batch.
+// drainAndUnlock drains the inbox. A caller that waits anyway also sends, if that cannot block.
 func (d *dispatcher) drainAndUnlock(isBlocking bool) {
-	d.isPosting = true
+	d.isPosting = isBlocking
 	d.drainInboxLocked()
 	s := d.postedStream
 	d.isPosting, d.postedStream = false, nil
-	if s != nil && (isBlocking || s.inFlightCount == 1) && s.tryStartInlineSendLocked() {
+	if s != nil && s.tryStartInlineSendLocked() {
 		s.sendAndUnlock()
 		return
 	}

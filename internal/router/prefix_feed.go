@@ -45,7 +45,7 @@ type PrefixFeed struct {
 	cancel   context.CancelFunc
 	hasInput sched.Signal
 
-	// ranges is sorted and covers the prefix's hashes. The next page starts at startIndex, so that none is starved.
+	// ranges is sorted and covers every hash. The next page starts at startIndex, so that none is starved.
 	ranges     []*feedRange
 	startIndex int
 	// These fields describe what no page has reported yet.
@@ -112,13 +112,8 @@ func (r *Router) NewPrefixFeed(
 	// With the partition map, which a node has locally, all ranges start at once. Without it they start in turn.
 	_ = r.Connect(ctx)
 	f.ctx, f.cancel = context.WithCancel(ctx)
-	hashes := r.GetScheme().GetPrefixRange(f.prefix)
 	for _, position := range positions {
-		if hashes.OverlapsRange(keyspace.GetRange(position)) {
-			position.FirstHash = max(position.FirstHash, hashes.First)
-			position.LastHash = min(position.LastHash, hashes.Last)
-			f.ranges = append(f.ranges, f.divideRange(position)...)
-		}
+		f.ranges = append(f.ranges, f.divideRange(position)...)
 	}
 	return f, nil
 }
@@ -165,10 +160,6 @@ func (f *PrefixFeed) finishPage(changes []*pb.SessionChange, now time.Duration) 
 	for _, r := range f.ranges {
 		cursor.Positions = append(cursor.Positions, r.position)
 	}
-	// A cursor covers every hash, also if the prefix has a routing key. It stores only the ends of its positions.
-	last := &cursor.Positions[len(cursor.Positions)-1]
-	*last = (*last).CloneVT()
-	(*last).LastHash = keyspace.AllHashes.Last
 	page := &pb.WatchPrefixResponse{
 		Changes: changes, Cursor: cursor.Format(f.prefix), DeletesMissing: f.areDeletesMissing,
 	}

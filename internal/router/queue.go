@@ -34,8 +34,8 @@ type queue struct {
 	lastError *pb.Error
 	// isDelayed is set while a timer will resume the queue, and isWaitingForLeader while a partition will.
 	isDelayed, isWaitingForLeader bool
-	// awaitedCredits is nil, or has the queue in its waitingQueues.
-	awaitedCredits *creditWindow
+	// isWaitingForCredit is set while the queue is in a creditWindow's waitingQueues.
+	isWaitingForCredit bool
 }
 
 func (q *queue) isSuspended() bool { return q.isDelayed || q.isWaitingForLeader }
@@ -43,7 +43,7 @@ func (q *queue) isSuspended() bool { return q.isDelayed || q.isWaitingForLeader 
 func (d *dispatcher) enqueueLocked(call *call) {
 	var q *queue
 	if d.isQueuedBySession(call) {
-		q = d.writeQueues[call.getQueueKey()]
+		q = d.writeQueues[call.sessionID]
 	}
 	if q == nil {
 		if last := len(d.freeQueues) - 1; last >= 0 {
@@ -54,7 +54,7 @@ func (d *dispatcher) enqueueLocked(call *call) {
 		}
 		q.calls = q.initialCalls[:0]
 		if d.isQueuedBySession(call) {
-			d.writeQueues[call.getQueueKey()] = q
+			d.writeQueues[call.sessionID] = q
 		}
 	}
 	call.queue, q.calls = q, append(q.calls, call)
@@ -105,9 +105,9 @@ func (d *dispatcher) dequeueLocked(q *queue, index int) {
 		q.sendIndex--
 	}
 	if len(q.calls) == 0 && d.isQueuedBySession(call) {
-		delete(d.writeQueues, call.getQueueKey())
+		delete(d.writeQueues, call.sessionID)
 	}
-	if len(q.calls) == 0 && !q.isSuspended() && q.awaitedCredits == nil {
+	if len(q.calls) == 0 && !q.isSuspended() && !q.isWaitingForCredit {
 		d.freeQueues = append(d.freeQueues, q)
 	}
 	d.completeLocked(call)
@@ -145,12 +145,7 @@ func (d *dispatcher) sendLocked(q *queue) {
 			d.waitForLeaderLocked(target, q, now)
 			return
 		}
-		if call.request.Token != "" && !d.refresher.acceptsRequestTokens {
-			d.holdTokenCallLocked(call, now)
-			return
-		}
-		credits := target.getCredits(call)
-		if !credits.checkCredit(q, call) {
+		if !target.credits.checkCredit(q, call) {
 			return
 		}
 		if target.sendAllowance != unlimited {
@@ -163,8 +158,8 @@ func (d *dispatcher) sendLocked(q *queue) {
 		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
 		call.attempt.hasPredecessor = q.sendIndex > 0
 		if call.takesCredit() && !d.options.IgnoresCredits {
-			call.attempt.credits = credits
-			credits.addWrite(call.request.Token)
+			call.attempt.credits = &target.credits
+			target.credits.writeCount++
 		}
 	}
 }

@@ -23,18 +23,17 @@ func (i clusterIdentity) isForeign(routes *pb.Routes) bool {
 // mapRefresher fetches the partition map, and binds the client to its cluster.
 type mapRefresher struct {
 	dispatcher *dispatcher
-	// cluster and hasGateways are those of the last partition map. acceptsRequestTokens stays set for one cluster.
-	cluster                           clusterIdentity
-	hasGateways, acceptsRequestTokens bool
-	isRefreshing                      bool
-	// refreshTime is the end of the last refresh, and mapRequestTime the start of the one that returned the map.
-	refreshTime, mapRequestTime time.Duration
+	// cluster and hasGateways are those of the last partition map.
+	cluster      clusterIdentity
+	hasGateways  bool
+	isRefreshing bool
+	refreshTime  time.Duration
 }
 
 // refreshNow returns when the partition map is applied.
 func (m *mapRefresher) refreshNow(ctx context.Context) error {
 	d := m.dispatcher
-	cluster, requestTime := m.getCluster(), d.runtime.Elapsed()
+	cluster := m.getCluster()
 	routes, failure := d.dialer.fetchRoutes(ctx, cluster, nil)
 	if failure != nil {
 		return &requestError{details: failure, cause: ctx.Err()}
@@ -42,7 +41,7 @@ func (m *mapRefresher) refreshNow(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	m.recordRefreshLocked()
-	m.applyMapLocked(routes, cluster, requestTime)
+	m.applyMapLocked(routes, cluster)
 	return nil
 }
 
@@ -80,7 +79,7 @@ func (m *mapRefresher) refreshRoutesLocked(now time.Duration, minInterval time.D
 		m.isRefreshing = false
 		m.recordRefreshLocked()
 		if failure == nil {
-			m.applyMapLocked(routes, cluster, now)
+			m.applyMapLocked(routes, cluster)
 		} else {
 			m.handleRefreshFailureLocked(failure)
 		}
@@ -88,17 +87,14 @@ func (m *mapRefresher) refreshRoutesLocked(now time.Duration, minInterval time.D
 }
 
 // applyMapLocked applies routes, which fetchRoutes has returned for checkedCluster.
-func (m *mapRefresher) applyMapLocked(routes *pb.Routes, checkedCluster clusterIdentity, requestTime time.Duration) {
+func (m *mapRefresher) applyMapLocked(routes *pb.Routes, checkedCluster clusterIdentity) {
 	d := m.dispatcher
 	if m.cluster != checkedCluster && m.cluster.isForeign(routes) {
 		return // A concurrent fetch has bound the client to another cluster.
 	}
-	// A finalization is permanent, but a node that was cut off during it has an outdated map.
-	m.acceptsRequestTokens = routes.AcceptsRequestTokens || m.acceptsRequestTokens && !m.cluster.isForeign(routes)
-	m.hasGateways, m.mapRequestTime = routes.HasGateways, requestTime
+	m.hasGateways = routes.HasGateways
 	var obsoleteStreams []*stream
 	if m.cluster.isForeign(routes) {
-		d.setRoutingKeysLocked(false)
 		obsoleteStreams = slices.Clone(d.streams.ordered)
 		d.streams.removeStreamsLocked(func(*stream) bool { return true })
 		for _, target := range d.partitions {

@@ -13,7 +13,8 @@ const maxInlineReportCount = 8
 
 // resultReporter runs the callbacks of completed calls, one at a time and in completion order.
 type resultReporter struct {
-	tasks *sched.Group
+	capacity *capacity
+	tasks    *sched.Group
 
 	// mutex is that of the client, and guards the fields below. A callback runs without it.
 	mutex *sync.Mutex
@@ -67,12 +68,10 @@ func (r *resultReporter) reportCompletedLocked() {
 	defer r.mutex.Lock()
 	// The release comes first so that a callback can start the next commit.
 	var weight int64
-	for index, call := range r.reported {
-		if weight += call.weight; index+1 == len(r.reported) || r.reported[index+1].capacity != call.capacity {
-			call.capacity.releaseWeight(weight)
-			weight = 0
-		}
+	for _, call := range r.reported {
+		weight += call.weight
 	}
+	r.capacity.releaseWeight(weight)
 	for _, call := range r.reported {
 		reportResult(call)
 	}

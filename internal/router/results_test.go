@@ -11,21 +11,23 @@ import (
 func TestResultsKeepTheirOrderAndReleaseCapacityBeforeTheirCallbacks(t *testing.T) {
 	for _, callCount := range []int{maxInlineReportCount, maxInlineReportCount + 1} {
 		runtime := sched.NewSystemRuntime()
-		shared := newCapacity(runtime, callCount, int64(callCount))
-		results := resultReporter{tasks: sched.NewGroup(runtime, 0), mutex: &sync.Mutex{}}
+		results := resultReporter{
+			capacity: newCapacity(runtime, callCount, int64(callCount)),
+			tasks:    sched.NewGroup(runtime, 0), mutex: &sync.Mutex{},
+		}
 		reportedCount := 0
 		results.mutex.Lock()
 		results.runAndReportLocked(func() {
 			for index := range callCount {
 				// A call without a deadline does not wait for capacity.
-				completed := &call{capacity: shared, callback: func(*pb.CommitResponse, error) {
-					err := shared.acquireWeight(t.Context(), &call{})
+				completed := &call{callback: func(*pb.CommitResponse, error) {
+					err := results.capacity.acquireWeight(t.Context(), &call{})
 					if err != nil || reportedCount != index {
 						t.Errorf("callback %d follows %d others, and its next call got %v", index, reportedCount, err)
 					}
 					reportedCount++
 				}}
-				if err := shared.acquireWeight(t.Context(), completed); err != nil {
+				if err := results.capacity.acquireWeight(t.Context(), completed); err != nil {
 					t.Error(err)
 				}
 				results.addCallLocked(completed)
@@ -33,7 +35,7 @@ func TestResultsKeepTheirOrderAndReleaseCapacityBeforeTheirCallbacks(t *testing.
 		})
 		results.mutex.Unlock()
 		_ = results.tasks.Wait()
-		err := shared.acquireWeight(t.Context(), &call{})
+		err := results.capacity.acquireWeight(t.Context(), &call{})
 		if reportedCount != callCount || err == nil {
 			t.Errorf("%d of %d results were reported, and a call beyond the limit got %v",
 				reportedCount, callCount, err)

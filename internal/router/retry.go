@@ -71,7 +71,7 @@ func (d *dispatcher) handleErrorLocked(call *call, details *pb.Error) {
 	case details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER:
 		call.queue.startRecovery()
 		d.advanceLocked(call.queue)
-	case isBackpressure(details), call.isThrottled(details):
+	case isBackpressure(details):
 		d.handleBackpressureLocked(call, details)
 	case isLeaderError(details):
 		d.retryFailedAttemptLocked(call, details)

@@ -52,15 +52,14 @@ type Options struct {
 }
 
 // Router turns the operations of the API into calls to partitions. It is safe for concurrent use.
-type Router struct{ dispatcher dispatcherView }
+type Router struct{ dispatcher *dispatcher }
 
 // New returns a Router, which connects on first use.
 func New(options Options) *Router {
 	options.Timeout = cmp.Or(options.Timeout, timeouts.ClientCall)
 	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, DefaultMaxInFlightCount)
 	options.MaxInFlightBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
-	d := newDispatcher(options)
-	return &Router{dispatcherView{dispatcher: d, capacity: d.capacity}}
+	return &Router{newDispatcher(options)}
 }
 
 // Connect implements client.Client.Connect.
@@ -75,9 +74,4 @@ func (r *Router) IsIdle() bool {
 }
 
 // Close fails the incomplete calls, waits for their callbacks and closes all connections. No callback may call it.
-// It does nothing for a result of WithToken.
-func (r *Router) Close() {
-	if r.dispatcher.token == "" {
-		r.dispatcher.close()
-	}
-}
+func (r *Router) Close() { r.dispatcher.close() }

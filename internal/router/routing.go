@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -36,12 +35,8 @@ type partition struct {
 	// backoffID changes to cancel the timers of a backoff.
 	backoffID int
 	// subscribingWindow is nil until the first request for a subscription.
-	subscribingWindow *sched.FairSemaphore
-	// credits is for the calls with the token of the connections. See getCredits for the others.
-	credits, sharedCredits creditWindow
-	// tokenCredits and orderedCredits have the same windows, for the calls with a token of their own.
-	tokenCredits   map[string]*creditWindow
-	orderedCredits []*creditWindow
+	subscribingWindow *sched.Semaphore
+	credits           creditWindow
 }
 
 func (p *partition) containsHash(hash uint64) bool { return hash >= p.firstHash && hash <= p.lastHash }
@@ -76,9 +71,6 @@ func (t *partitionTable) splitPartition(left *partition, hash uint64) {
 func (d *dispatcher) applyRoutesLocked(routes ...*pb.Route) {
 	var changed []*partition
 	for _, route := range routes {
-		if route.GetHasRoutingKeys() && d.setRoutingKeysLocked(true) {
-			changed = append(changed, d.partitions...)
-		}
 		if len(route.GetAddresses()) == 0 || route.FirstHash > route.LastHash {
 			continue
 		}
@@ -104,24 +96,4 @@ func (d *dispatcher) applyRoutesLocked(routes ...*pb.Route) {
 	for _, target := range changed {
 		d.resumeLocked(target, target.sendAllowance)
 	}
-}
-
-// GetScheme returns the scheme that the cluster has reported. It can lag behind a switch to routing keys.
-func (r *Router) GetScheme() keyspace.Scheme { return r.dispatcher.getScheme() }
-
-func (d *dispatcher) getScheme() keyspace.Scheme {
-	if d.hasRoutingKeys.Load() {
-		return keyspace.Keyed
-	}
-	return keyspace.Plain
-}
-
-// setRoutingKeysLocked also applies a new scheme to the pending calls. Only a restore can take routing keys away.
-func (d *dispatcher) setRoutingKeysLocked(hasRoutingKeys bool) (isChanged bool) {
-	if isChanged = d.hasRoutingKeys.Swap(hasRoutingKeys) != hasRoutingKeys; isChanged {
-		for _, call := range d.pending.filter(func(*call) bool { return true }) {
-			call.applyScheme(d.getScheme())
-		}
-	}
-	return isChanged
 }

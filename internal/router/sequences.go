@@ -31,9 +31,7 @@ func (call *call) isConclusiveForWriter(details *pb.Error) bool {
 
 // explainUnknownOperation replaces the message with which release 0.4.0 refuses a versioned field of a Request.
 func (call *call) explainUnknownOperation(details *pb.Error) *pb.Error {
-	request := &call.request
-	isNew := call.isWrite() || request.GetPolicy != nil || request.GetUsage != nil || request.NodeQuery != nil
-	if !isNew || !strings.HasPrefix(details.Message, "the Request has 0 operations") {
+	if !call.isWrite() || !strings.HasPrefix(details.Message, "the Request has 0 operations") {
 		return details
 	}
 	return backend.NewInvalidArgumentError("the node at %s is too old for the options of this request; %s",

@@ -22,8 +22,8 @@ const (
 	pushOverhead   = 384
 	// queueGrowthSize is the least that a queue takes from QueueOptions.Memory at once.
 	queueGrowthSize = 32 << 10
-	// maxSubscribingCount bounds a token's unanswered requests for subscriptions to one partition, and twice as many
-	// those of all tokens of a router. After a failover, commits then wait behind few of them.
+	// maxSubscribingCount bounds a router's unanswered requests for subscriptions to one partition. After a failover,
+	// commits then wait behind few of them.
 	maxSubscribingCount = 256
 )
 
@@ -332,25 +332,25 @@ func (d *dispatcher) hasSubscriptionsLocked() bool {
 }
 
 // subscribe executes a call with push_credit. The Subscription is nil unless the node has accepted it.
-func (d dispatcherView) subscribe(
+func (d *dispatcher) subscribe(
 	ctx context.Context, call *call, queue QueueOptions,
 ) (*pb.Response, *Subscription, error) {
 	call.subscription = &Subscription{options: queue}
 	// A node of release 0.4.0 holds a long poll.
 	if call.getWaitDuration() == 0 {
-		window, token := d.getSubscribingWindow(call.hash), cmp.Or(d.token, backend.GetTokenName(ctx))
-		if !window.TryAcquire(token) {
+		window := d.getSubscribingWindow(call.hash)
+		if !window.TryAcquire(1) {
 			if _, hasTimeout := sched.GetRemainingTime(ctx, d.runtime); !hasTimeout {
 				var cancel context.CancelFunc
 				ctx, cancel = sched.WithTimeout(ctx, d.runtime, min(d.options.Timeout, maxTimeout))
 				defer cancel()
 			}
-			if err := window.Acquire(ctx, token); err != nil {
+			if err := window.Acquire(ctx, 1); err != nil {
 				return nil, nil, call.newInterruptionError(err,
 					newUnavailableError("%d earlier watches of the partition have no response", maxSubscribingCount))
 			}
 		}
-		defer window.Release(token)
+		defer window.Release(1)
 	}
 	response, err := d.execute(ctx, call)
 	if call.subscription.group == nil {
@@ -362,12 +362,12 @@ func (d dispatcherView) subscribe(
 	return response, call.subscription, nil
 }
 
-func (d *dispatcher) getSubscribingWindow(hash uint64) *sched.FairSemaphore {
+func (d *dispatcher) getSubscribingWindow(hash uint64) *sched.Semaphore {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	target := d.partitions.findPartition(hash)
 	if target.subscribingWindow == nil {
-		target.subscribingWindow = sched.NewFairSemaphore(d.runtime, 2*maxSubscribingCount, maxSubscribingCount)
+		target.subscribingWindow = sched.NewSemaphore(d.runtime, maxSubscribingCount)
 	}
 	return target.subscribingWindow
 }

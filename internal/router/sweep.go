@@ -10,7 +10,6 @@ import (
 // trackLocked adds call to the pending calls. One periodic sweep replaces a timer per call, and
 // runs only while there are any.
 func (d *dispatcher) trackLocked(call *call) {
-	call.applyScheme(d.getScheme())
 	d.pending.add(call)
 	if !d.isSweepScheduled {
 		d.scheduleSweepLocked()
@@ -32,9 +31,9 @@ func (d *dispatcher) sweepLocked() {
 		s.checkSubscriptionsLocked()
 	}
 	for _, call := range d.pending.filter(func(call *call) bool {
-		return call.isCreditOverdue(now) || d.getInterruption(call, now) != nil
+		return d.isCreditOverdue(call, now) || d.getInterruption(call, now) != nil
 	}) {
-		if call.isCreditOverdue(now) {
+		if d.isCreditOverdue(call, now) {
 			d.refuseWaitingCallLocked(call)
 		} else if cause := d.getInterruption(call, now); cause != nil {
 			d.abortLocked(call, cause)
@@ -42,7 +41,7 @@ func (d *dispatcher) sweepLocked() {
 	}
 	d.handleOverdueCallsLocked(now)
 	for _, target := range d.partitions {
-		d.sweepPartitionCreditsLocked(target)
+		d.sweepCreditsLocked(&target.credits)
 	}
 	d.scheduleSweepLocked()
 }

@@ -11,21 +11,20 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// FetchVersionBounds returns the next version of every partition of prefix. A node uses it to start its delete.
+// FetchVersionBounds returns the next version of every partition. A node uses it to start the delete of prefix.
 // Applications use DeletePrefix.
 func (r *Router) FetchVersionBounds(ctx context.Context, prefix string) (bounds backend.VersionBounds, err error) {
 	var mutex sync.Mutex // guards bounds
-	total := r.getPrefixRange(ctx, prefix)
-	err = r.visitPartitions(ctx, total, func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
+	err = r.visitPartitions(ctx, func(ctx context.Context, hashes keyspace.Range) (uint64, error) {
 		request := &pb.ListPartitionRequest{FirstHash: hashes.First, Prefix: prefix, Limit: 1, AcceptsShortPage: true}
-		page, err := r.listPartition(ctx, request, total)
+		response, err := r.dispatcher.execute(ctx, &call{
+			request: pb.Request{ListPartition: request}, hash: hashes.First, class: reads,
+		})
 		if err != nil {
 			return 0, err
 		}
+		page := response.GetListPartition()
 		bound := backend.VersionBound{LastHash: min(page.LastHash, hashes.Last), NextVersion: page.NextVersion}
-		if bound.LastHash == total.Last {
-			bound.LastHash = keyspace.AllHashes.Last // The bounds cover every hash.
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		bounds = append(bounds, bound)

@@ -2,13 +2,10 @@ package security
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
 	"net"
@@ -18,7 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const reloadInterval = time.Second
@@ -26,59 +23,16 @@ const reloadInterval = time.Second
 // Config is a node's credentials. A nil *Config means no security: its methods return nil TLS
 // configurations and authenticate every caller as admin. It is safe for concurrent use.
 type Config struct {
-	*files
-	Cluster
-}
-
-// Cluster connects a Config to the tokens that its node has received.
-type Cluster struct {
-	// Table is nil for an empty one.
-	Table *tenanttable.Current
-	// GetOriginID returns the ID of the cluster that created the data, or 0 before the node has joined.
-	GetOriginID func() uint64
-	// GetTime decides the expiry of tokens.
-	GetTime func() time.Time
-	// GenerateSecret returns a text with at least 128 random bits.
-	GenerateSecret func() string
-}
-
-// fileTokens is one content of TokensFileName. It is immutable.
-type fileTokens struct {
-	// exists is false if the node has started without the file. It then accepts the imported tokens.
-	exists     bool
-	principals map[digest]*Principal
-	byName     map[string]*Principal
-	// digest is State.TokenSetDigest.
-	digest uint64
-}
-
-// files has what a node loads from its credentials directory.
-type files struct {
 	directory   string
 	authorities *x509.CertPool
 	certificate atomic.Pointer[tls.Certificate]
-	tokens      atomic.Pointer[fileTokens]
-	// reloadError holds the result of the last Reload.
-	reloadError atomic.Pointer[error]
+	// principals is keyed by token digest.
+	principals atomic.Pointer[map[string]*Principal]
+	// tokenSetDigest identifies principals, and reloadError holds the result of the last Reload.
+	tokenSetDigest atomic.Uint64
+	reloadError    atomic.Pointer[error]
 	// fileVersion identifies the files at the last reload. Only Load and Watch use it.
 	fileVersion string
-}
-
-// NewWithoutFiles returns a Config that has no certificate and no token file, as in a simulation.
-func NewWithoutFiles(generateSecret func() string) *Config {
-	config := &Config{files: &files{}, Cluster: Cluster{
-		GetOriginID: func() uint64 { return 0 }, GetTime: time.Now, GenerateSecret: generateSecret,
-	}}
-	config.tokens.Store(&fileTokens{})
-	return config
-}
-
-// WithTable returns a Config that shares the files of c, and also accepts the tokens in table. It is nil if c is.
-func (c *Config) WithTable(table *tenanttable.Current, getOriginID func() uint64, getTime func() time.Time) *Config {
-	if c == nil {
-		return nil
-	}
-	return &Config{c.files, Cluster{table, getOriginID, getTime, c.GenerateSecret}}
 }
 
 // Load reads the credentials in directory.
@@ -88,8 +42,7 @@ func Load(directory string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := NewWithoutFiles(rand.Text)
-	config.directory, config.authorities = directory, x509.NewCertPool()
+	config := &Config{directory: directory, authorities: x509.NewCertPool()}
 	if !config.authorities.AppendCertsFromPEM(authorities) {
 		return nil, fmt.Errorf("%s has no PEM certificate", path)
 	}
@@ -109,7 +62,7 @@ func (c *Config) Reload() error {
 
 // State describes the credentials that are in effect. It holds no secret.
 type State struct {
-	// TokenSetDigest depends on the file's tokens and their rights, but not on their order or the file's layout.
+	// TokenSetDigest depends on the tokens and their rights, but not on their order or the file's layout.
 	TokenSetDigest uint64
 	TokenCount     int
 	// ReloadError is empty unless the node keeps previous values because a file is invalid.
@@ -121,7 +74,7 @@ func (c *Config) GetState() State {
 	if c == nil {
 		return State{}
 	}
-	state := State{TokenSetDigest: c.tokens.Load().digest, TokenCount: len(c.tokens.Load().principals)}
+	state := State{TokenSetDigest: c.tokenSetDigest.Load(), TokenCount: len(*c.principals.Load())}
 	if err := *c.reloadError.Load(); err != nil {
 		// The error can quote a value of any length from the file.
 		state.ReloadError = strings.ToValidUTF8(fmt.Sprintf("%.300s", err), "?")
@@ -131,22 +84,22 @@ func (c *Config) GetState() State {
 
 func (c *Config) reloadTokens() error {
 	file, err := readTokenFile(c.directory)
-	if errors.Is(err, fs.ErrNotExist) && !c.tokens.Load().exists {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	tokens := &fileTokens{exists: true, principals: map[digest]*Principal{}, byName: map[string]*Principal{}}
-	for _, entry := range file.Tokens {
-		tokens.digest += entry.hashRights()
-		_, _ = hex.Decode(entry.digest[:], []byte(entry.Digest)) // readTokenFile has validated it.
-		if entry.Name == unrestrictedPrincipal.Name {
+	principals := make(map[string]*Principal, len(file.Tokens))
+	var setDigest uint64
+	for _, record := range file.Tokens {
+		setDigest += record.hashRights()
+		record.tokenDigest = record.Digest
+		if record.Name == unrestrictedPrincipal.Name {
 			// AddToken refuses this name, but a file that has it must not lock out its other tokens.
-			entry.Name = "token:" + entry.Name
+			record.Name = "token:" + record.Name
 		}
-		tokens.principals[entry.digest], tokens.byName[entry.Name] = &entry.Principal, &entry.Principal
+		principals[record.Digest] = &record.Principal
 	}
-	c.tokens.Store(tokens)
+	c.principals.Store(&principals)
+	c.tokenSetDigest.Store(setDigest)
 	return nil
 }
 
@@ -208,7 +161,7 @@ func (c *Config) Watch(ctx context.Context, logger *slog.Logger) {
 		if err := c.Reload(); err != nil {
 			logger.Error("credentials reload failed; the previous values stay in effect", "error", err)
 		} else {
-			logger.Info("credentials reloaded", "token_count", len(c.tokens.Load().principals))
+			logger.Info("credentials reloaded", "token_count", len(*c.principals.Load()))
 		}
 	}
 }
@@ -286,10 +239,54 @@ func verifyNodeName(certificate *x509.Certificate) error {
 		certificate.DNSNames, nodeServerName)
 }
 
-// GetNextTokenExpirySeconds returns the file's earliest future expiry as a Unix time, or +Inf. c must not be nil.
+// Credential is what a caller presented. It holds no secret.
+type Credential struct {
+	isNode      bool
+	tokenDigest string
+}
+
+// IsNode reports whether the caller presented a node's certificate and no token.
+func (c Credential) IsNode() bool { return c.isNode }
+
+// ParseCredential takes the value of the Authorization header and the TLS state; either may be empty.
+// A token takes precedence over a certificate.
+func ParseCredential(authorization string, state *tls.ConnectionState) Credential {
+	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return Credential{tokenDigest: hashToken(strings.TrimSpace(token))}
+	}
+	return Credential{isNode: authorization == "" && verifyNode(state) == nil}
+}
+
+// Authenticate returns the current principal of credential. It costs one map lookup, so a stream
+// repeats it for each batch and notices a revocation or an expiry.
+func (c *Config) Authenticate(credential Credential) (*Principal, *pb.Error) {
+	if c == nil || credential.isNode {
+		return unrestrictedPrincipal, nil
+	}
+	if credential.tokenDigest == "" {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+			`the request has no token; expected the header "Authorization: Bearer <token>"`)
+	}
+	principal := (*c.principals.Load())[credential.tokenDigest]
+	if principal == nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token is unknown or revoked")
+	}
+	if !principal.ExpiryTime.IsZero() && time.Now().After(principal.ExpiryTime) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+			"token %q expired at %s", principal.Name, principal.ExpiryTime.Format(time.RFC3339))
+	}
+	return principal, nil
+}
+
+// Reauthenticate returns the current rights of a principal from Authenticate, if its token is still valid.
+func (c *Config) Reauthenticate(principal *Principal) (*Principal, *pb.Error) {
+	return c.Authenticate(Credential{isNode: principal == unrestrictedPrincipal, tokenDigest: principal.tokenDigest})
+}
+
+// GetNextTokenExpirySeconds returns the earliest future expiry as a Unix time, or +Inf. c must not be nil.
 func (c *Config) GetNextTokenExpirySeconds() float64 {
 	nextExpiry, now := math.Inf(1), time.Now()
-	for _, principal := range c.tokens.Load().principals {
+	for _, principal := range *c.principals.Load() {
 		if principal.ExpiryTime.After(now) {
 			nextExpiry = min(nextExpiry, float64(principal.ExpiryTime.Unix()))
 		}

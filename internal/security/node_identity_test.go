@@ -15,7 +15,7 @@ func TestWildcardCertificateIsNotANode(t *testing.T) {
 	requireNoError(t, issueNodeCertificate(config.directory, template, config.certificate.Load().Leaf.PublicKey))
 	certificate, err := loadKeyPair(config.directory, NodeCertificateFileName, NodeKeyFileName)
 	requireNoError(t, err)
-	wildcard := &Config{files: &files{authorities: config.authorities}}
+	wildcard := &Config{authorities: config.authorities}
 	wildcard.certificate.Store(certificate)
 
 	state, err := runHandshake(t, config.NewGRPCServerTLS(), wildcard.NewPeerClientTLS())
@@ -50,7 +50,7 @@ func TestTokenNeverHasTheNameOfNodes(t *testing.T) {
 	if _, err := AddToken(config.directory, reserved); err == nil {
 		t.Errorf("AddToken accepted the name %q", reserved.Name)
 	}
-	file := &tokenFile{Tokens: []fileEntry{{Principal: reserved, Digest: hashToken("secret")}}}
+	file := &tokenFile{Tokens: []tokenRecord{{Principal: reserved, Digest: hashToken("secret")}}}
 	requireNoError(t, writeTokenFile(config.directory, file))
 	requireNoError(t, config.Reload())
 	principal, err := config.Authenticate(ParseCredential("Bearer secret", nil))

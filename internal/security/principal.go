@@ -3,12 +3,10 @@
 package security
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -41,7 +39,7 @@ func (r *Role) UnmarshalText(text []byte) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("role %.100q is unknown; expected metrics, read-only, read-write or admin", text)
+	return fmt.Errorf("role %q is unknown; expected metrics, read-only, read-write or admin", text)
 }
 
 // Principal is an authenticated caller.
@@ -52,27 +50,12 @@ type Principal struct {
 	Prefix string `json:"prefix,omitempty"`
 	// ExpiryTime is zero for a token that does not expire.
 	ExpiryTime time.Time `json:"expiry_time,omitzero"`
-
-	// A Config sets the fields below, except for a node. record and tableVersion are zero for a token of its file.
-	digest digest
-	record tokenRecord
-	// tableVersion is that of a table with the token.
-	tableVersion uint64
-	// isForwarded marks a result of AuthenticateReference.
-	isForwarded bool
+	// tokenDigest is set by a Config, except for a node.
+	tokenDigest string
 }
 
 // unrestrictedPrincipal is a node, or any caller of a node without security.
 var unrestrictedPrincipal = &Principal{Name: "node", Role: RoleAdmin}
-
-func (p *Principal) validateRights() error {
-	if (p.Role == RoleAdmin || p.Role == RoleMetrics) && p.Prefix != "" {
-		return fmt.Errorf("prefix is %.200q, but role %s cannot be limited to a prefix", p.Prefix, p.Role)
-	} else if err := backend.ValidateList(p.Prefix, 0); err != nil {
-		return errors.New(err.Message)
-	}
-	return nil
-}
 
 // AuthorizeRole checks that the principal has at least role.
 func (p *Principal) AuthorizeRole(role Role) *pb.Error {

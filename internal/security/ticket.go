@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/x509"
-	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -17,9 +16,6 @@ import (
 //
 //	qcw1.<digest of the issuing token>.<expiry in Unix milliseconds>.<HMAC-SHA-256 of these and the session ID>
 //
-// The digest of an issued token is followed by "-" and the version of a table that has it, so that a node with an
-// older table does not call the ticket invalid.
-//
 // No node stores it. The HMAC key is the node's private key and not the token's digest, because whoever can read
 // the token file must not gain access by that.
 
@@ -29,14 +25,7 @@ func (c *Config) IssueWatchTicket(principal *Principal, sessionID string, expiry
 	if c == nil {
 		return "", nil
 	}
-	var tokenDigest string
-	if principal != unrestrictedPrincipal {
-		tokenDigest = hex.EncodeToString(principal.digest[:])
-	}
-	if principal.IsIssued() {
-		tokenDigest += "-" + strconv.FormatUint(principal.tableVersion, 16)
-	}
-	return c.formatTicket(tokenDigest, expiryTime.UnixMilli(), sessionID)
+	return c.formatTicket(principal.tokenDigest, expiryTime.UnixMilli(), sessionID)
 }
 
 func (c *Config) formatTicket(tokenDigest string, expiryMs int64, sessionID string) (string, error) {
@@ -79,10 +68,5 @@ func (c *Config) AuthenticateWatchTicket(ticket, sessionID string) (*Principal, 
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 			"the ticket expired at %s", expiryTime.UTC().Format(time.RFC3339))
 	}
-	tokenDigest, tableVersion, _ := strings.Cut(tokenDigest, "-")
-	credential := Credential{origin: tokenOrigin{originID: uint32(c.GetOriginID())}}
-	credential.origin.version, _ = strconv.ParseUint(tableVersion, 16, 64) // It is 0 for the token of a file.
-	size, _ := hex.Decode(credential.digest[:], []byte(tokenDigest))       // The signature covers it.
-	credential.hasToken = size > 0
-	return c.Authenticate(credential)
+	return c.Authenticate(Credential{tokenDigest: tokenDigest})
 }

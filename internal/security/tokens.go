@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	jsonv2 "github.com/go-json-experiment/json"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 const (
@@ -27,18 +29,19 @@ const (
 
 // tokenFile is the content of TokensFileName.
 type tokenFile struct {
-	Version int         `json:"version"`
-	Tokens  []fileEntry `json:"tokens"`
+	Version int           `json:"version"`
+	Tokens  []tokenRecord `json:"tokens"`
 }
 
-type fileEntry struct {
+type tokenRecord struct {
 	Principal
-	// Digest is the token's digest in hexadecimal digits.
+	// Digest is the hexadecimal SHA-256 of the token. A token has 130 random bits, so it needs
+	// neither a salt nor a slow hash.
 	Digest string `json:"sha256"`
 }
 
 // hashRights covers everything that decides which requests the token may make.
-func (r *fileEntry) hashRights() uint64 {
+func (r *tokenRecord) hashRights() uint64 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %q %d", r.Digest, r.Role, r.Prefix, r.ExpiryTime.Unix()))
 	return binary.LittleEndian.Uint64(digest[:])
 }
@@ -90,17 +93,22 @@ func (f *tokenFile) validate() error {
 	return nil
 }
 
-func (r *fileEntry) validate() error {
+func (r *tokenRecord) validate() error {
 	digest, err := hex.DecodeString(r.Digest)
 	switch {
 	case r.Name == "":
 		return errors.New("name is empty")
 	case r.Role.String() == "":
 		return errors.New("role is missing")
+	case (r.Role == RoleAdmin || r.Role == RoleMetrics) && r.Prefix != "":
+		return fmt.Errorf("prefix is %q, but role %s cannot be limited to a prefix", r.Prefix, r.Role)
 	case err != nil || len(digest) != sha256.Size || hex.EncodeToString(digest) != r.Digest:
 		return errors.New("sha256 is not 64 lowercase hexadecimal digits")
 	}
-	return r.validateRights()
+	if err := backend.ValidateList(r.Prefix, 0); err != nil {
+		return errors.New(err.Message)
+	}
+	return nil
 }
 
 func readTokenFile(directory string) (*tokenFile, error) {
@@ -160,7 +168,7 @@ func AddToken(directory string, principal Principal) (string, error) {
 	}
 	token := tokenPrefix + rand.Text()
 	return token, updateTokenFile(directory, func(file *tokenFile) error {
-		file.Tokens = append(file.Tokens, fileEntry{Principal: principal, Digest: hashToken(token)})
+		file.Tokens = append(file.Tokens, tokenRecord{Principal: principal, Digest: hashToken(token)})
 		return nil
 	})
 }
@@ -168,7 +176,7 @@ func AddToken(directory string, principal Principal) (string, error) {
 // RevokeToken removes the token called name from directory.
 func RevokeToken(directory, name string) error {
 	return updateTokenFile(directory, func(file *tokenFile) error {
-		index := slices.IndexFunc(file.Tokens, func(record fileEntry) bool { return record.Name == name })
+		index := slices.IndexFunc(file.Tokens, func(record tokenRecord) bool { return record.Name == name })
 		if index < 0 {
 			return fmt.Errorf("token %q does not exist in %s", name, filepath.Join(directory, TokensFileName))
 		}

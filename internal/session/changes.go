@@ -11,9 +11,8 @@ import (
 // AppliedWrites is an entry that a leader has applied. Nobody changes the entry afterwards.
 type AppliedWrites struct {
 	Records RecordReader
-	// HistoryVersion and Scheme are those of the partition's manifest.
+	// HistoryVersion is that of the partition's manifest.
 	HistoryVersion uint64
-	Scheme         keyspace.Scheme
 }
 
 // Progress says that no later write to a session in Hashes has a version below NextVersion.
@@ -23,7 +22,7 @@ type Progress struct {
 }
 
 // LostRange says that the following events may omit writes to Hashes.
-type LostRange struct{ Hashes keyspace.SessionRange }
+type LostRange struct{ Hashes keyspace.Range }
 
 // DescribeChange returns what a prefix watch reports of a session with head.
 func DescribeChange(sessionID string, head format.Head, historyVersion uint64) *pb.SessionChange {

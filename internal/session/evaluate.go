@@ -38,12 +38,8 @@ type CommittedState interface {
 	GetHistoryVersion() uint64
 	// GetEpochBase returns format.GetEpochBase for the cluster.
 	GetEpochBase() uint64
-	// FindMeasuredSize returns the size of messages if the node has read them.
-	FindMeasuredSize(messages UncountedRange) (size uint64, isFound bool)
-	// CheckPolicies returns the error of a policy that refuses write, whose result is r.
-	CheckPolicies(write Request, r *Record) *pb.Error
-	// AdmitWrite follows CheckPolicies. It charges write to the quotas and the buffer, or returns why it does not fit.
-	AdmitWrite(write Request, head format.Head, r *Record) *pb.Error
+	// AdmitWrite charges write to the buffer, or returns why it does not fit.
+	AdmitWrite(write Request, head format.Head) *pb.Error
 }
 
 // Evaluator decides the result of each write, and neither responds nor proposes. It sees the committed state
@@ -58,11 +54,6 @@ type Evaluator struct {
 // NewEvaluator returns an Evaluator whose first write gets the version after lastVersion.
 func NewEvaluator(state CommittedState, lastVersion uint64) *Evaluator {
 	return &Evaluator{state: state, overlay: newOverlay(lastVersion)}
-}
-
-// SkipVersions makes every later write get a version above lastVersion.
-func (e *Evaluator) SkipVersions(lastVersion uint64) {
-	e.overlay.lastVersion = max(e.overlay.lastVersion, lastVersion)
 }
 
 // AddProposedWrite makes the record that EvaluateWrite has filled visible to later evaluations.
@@ -129,16 +120,10 @@ func (e *Evaluator) EvaluateWrite(
 		return newStateErrorResult(write, err)
 	}
 	e.setMetadata(write, head, r)
-	// The refusal needs a barrier, because a replaced leader may have missed the end of the restriction.
-	if err := e.state.CheckPolicies(write, r); err != nil {
-		return newStateErrorResult(write, err)
-	}
 	e.setExtensions(write, head, &extensions, r)
 	if write.IsFragmented {
 		r.Flags |= IsFragmented
-	} else if err := e.state.AdmitWrite(write, head, r); err.GetCode() == pb.ErrorCode_ERROR_CODE_QUOTA_EXCEEDED {
-		return newStateErrorResult(write, err) // Callers do not retry it, and a later leader may have applied write.
-	} else if err != nil {
+	} else if err := e.state.AdmitWrite(write, head); err != nil {
 		return EvaluationResult{Refusal: err}
 	}
 	if write.HasCommitID {

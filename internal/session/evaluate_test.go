@@ -59,11 +59,7 @@ func (s *fakeState) MeasureWriteAge(time.Time) (age, window time.Duration) {
 	return s.writeAge, time.Hour
 }
 
-func (s *fakeState) FindMeasuredSize(UncountedRange) (uint64, bool) { return 0, false }
-
-func (s *fakeState) CheckPolicies(Request, *Record) *pb.Error { return nil }
-
-func (s *fakeState) AdmitWrite(Request, format.Head, *Record) *pb.Error {
+func (s *fakeState) AdmitWrite(Request, format.Head) *pb.Error {
 	s.admissionCount++
 	return s.refusal
 }

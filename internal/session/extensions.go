@@ -86,7 +86,6 @@ func (e *Evaluator) setExtensions(write Request, head format.Head, values *forma
 		return
 	}
 	ApplyOptions(&write.Extensions, e.getWriterEpoch(write, r.Head.Version), values)
-	e.addMeasuredSize(write, head, values)
 	countMessages(write, head, r, values)
 	if sizeLimit := values.GetEncodedSizeLimit(); cap(e.extensionBlock) < sizeLimit {
 		e.extensionBlock = make([]byte, 0, max(extensionBlockSize, sizeLimit))

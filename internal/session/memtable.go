@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -58,7 +59,6 @@ type Memtable struct {
 
 	sessions   sessionTable
 	sessionIDs stringList
-	keyIndex   keyIndex
 	metadata   stringList
 	extensions stringList
 	// lastRecords holds each session's newest record, by session index.
@@ -134,7 +134,6 @@ func (m *Memtable) AddRecord(entryIndex uint64, r *Record, key Key) (size int64)
 			m.FirstCommitTime = cmp.Or(m.FirstCommitTime, r.Head.UpdateTime)
 			slot.sessionIndex = int32(m.sessionIDs.getCount())
 			m.sessionIDs.addString(r.SessionID)
-			m.keyIndex.addSession(r.SessionID, slot.sessionIndex)
 			m.lastRecords = append(m.lastRecords, noRecord)
 			m.hasRemoval = append(m.hasRemoval, false)
 			size += sessionOverhead + int64(2*len(r.SessionID))
@@ -155,8 +154,8 @@ func (m *Memtable) AddRecord(entryIndex uint64, r *Record, key Key) (size int64)
 	} else {
 		slot.payloadBytes |= unchainedFlag
 		if r.HasOpaqueCommitID() {
-			m.unchainedDeletes = append(m.unchainedDeletes, unchainedDelete{string(r.SessionID), recordIndex})
-			size += int64(len(r.SessionID))
+			m.unchainedDeletes = append(m.unchainedDeletes,
+				unchainedDelete{keyspace.HashSessionIDBytes(r.SessionID), recordIndex})
 		}
 	}
 	m.records.addElement(indexed)

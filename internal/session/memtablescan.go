@@ -11,6 +11,14 @@ import (
 // These methods read a whole memtable, for a flush, a spill or a list. A session's index counts from 0, in the order of
 // the first records.
 
+// CopyHeads returns a memtable whose IterateSessions and GetSessionHead another task may call while m grows.
+func (m *Memtable) CopyHeads() *Memtable {
+	return &Memtable{
+		sessionIDs: m.sessionIDs, metadata: m.metadata, extensions: m.extensions,
+		records: m.records, lastRecords: slices.Clone(m.lastRecords),
+	}
+}
+
 // IterateSessions yields the index and the ID of each session.
 func (m *Memtable) IterateSessions() iter.Seq2[int, string] { return m.sessionIDs.iterateStrings() }
 
@@ -49,7 +57,7 @@ func (m *Memtable) GetRecord(recordIndex int) *IndexedRecord {
 // ListMissingSessions returns the sorted hashes of the sessions that a delete with the caller's own ID did not find.
 func (m *Memtable) ListMissingSessions() (hashes []keyspace.SessionHash) {
 	for _, unchained := range m.unchainedDeletes {
-		hashes = append(hashes, keyspace.HashSessionID(unchained.sessionID))
+		hashes = append(hashes, unchained.sessionHash)
 	}
 	slices.Sort(hashes)
 	return slices.Compact(hashes)

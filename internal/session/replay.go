@@ -33,7 +33,7 @@ func (e *Evaluator) checkReplay(write Request) EvaluationResult {
 
 // unchainedDelete is the delete of a missing session, with the caller's own commit ID.
 type unchainedDelete struct {
-	sessionID   string
+	sessionHash keyspace.SessionHash
 	recordIndex int32
 }
 
@@ -51,30 +51,29 @@ func (c Chain) collectRequests() (session format.SessionRequests) {
 	return session
 }
 
-// CollectRequests returns what the run of a sealed memtable remembers, sorted by routing hash.
-func (m *Memtable) CollectRequests(scheme keyspace.Scheme) (sessions []format.SessionRequests) {
+// CollectRequests returns what the run of a sealed memtable remembers, sorted by session hash.
+func (m *Memtable) CollectRequests() (sessions []format.SessionRequests) {
 	for index, sessionID := range m.sessionIDs.iterateStrings() {
 		if m.HasOpaqueCommitIDs || m.hasRemoval[index] {
 			session := Chain{m.records, m.lastRecords[index]}.collectRequests()
-			session.RoutingHash = scheme.GetRoutingHash(sessionID)
+			session.SessionHash = keyspace.HashSessionID(sessionID)
 			sessions = append(sessions, session)
 		}
 	}
 	for _, unchained := range m.unchainedDeletes {
 		requests := []format.Request{m.records.getElement(unchained.recordIndex).GetRequest()}
-		hash := scheme.GetRoutingHash(unchained.sessionID)
-		sessions = append(sessions, format.SessionRequests{RoutingHash: hash, Requests: requests})
+		sessions = append(sessions, format.SessionRequests{SessionHash: unchained.sessionHash, Requests: requests})
 	}
 	return combineEqualHashes(sessions)
 }
 
 func combineEqualHashes(sessions []format.SessionRequests) []format.SessionRequests {
 	slices.SortFunc(sessions, func(a, b format.SessionRequests) int {
-		return cmp.Compare(a.RoutingHash, b.RoutingHash)
+		return cmp.Compare(a.SessionHash, b.SessionHash)
 	})
 	combined := sessions[:0]
 	for _, session := range sessions {
-		if len(combined) == 0 || combined[len(combined)-1].RoutingHash != session.RoutingHash {
+		if len(combined) == 0 || combined[len(combined)-1].SessionHash != session.SessionHash {
 			combined = append(combined, session)
 			continue
 		}

@@ -38,8 +38,6 @@ func (d *dispatcher) HandleMessage(data []byte) {
 		return
 	}
 	if d.checkHeader(frame) {
-		// No answer that this frame permits may depend on an earlier table.
-		d.set.options.Tenants.RaiseMinimumVersion(frame.MinimumTenantVersion)
 		d.dispatchFrame(frame)
 	}
 }

@@ -66,7 +66,6 @@ func (c *Connections) fillFrameHeader(p *peers.Peer, frame *rpb.Frame) {
 	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = c.loop.NodeID(), p.NodeID, c.options.Identity.Address()
 	frame.Position, frame.WallTime = c.getPosition(), c.options.Runtime.Now().UnixMicro()
 	frame.FormatVersionLimit = uint32(c.options.Formats.GetSupportedVersion()) + 1
-	frame.MinimumTenantVersion = c.options.Tenants.GetMinimumVersion()
 }
 
 func getAnnouncedVersion(frame *rpb.Frame) clusterformat.Version {

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node/identity"
 	"github.com/qcommit/qcommit/internal/node/peers"
@@ -34,8 +33,6 @@ type Options struct {
 	Formats    *clusterformat.Gate
 	Verifier   replication.DiskVerifier
 	Tombstones replication.Tombstones
-	// Tenants may be nil in a test. Its minimum version follows that of every frame.
-	Tenants *tenanttable.Current
 	// RetiredNodeIDs is the value of Frame.RetiredNodeIds.
 	RetiredNodeIDs []uint64
 	Logger         *slog.Logger
@@ -165,9 +162,6 @@ func (s *Set) Identity() *identity.Identity { return s.options.Identity }
 
 // NodeState returns the state that the loops share.
 func (s *Set) NodeState() *peers.NodeState { return s.options.NodeState }
-
-// Tenants returns the node's table of tokens and policies.
-func (s *Set) Tenants() *tenanttable.Current { return s.options.Tenants }
 
 // NodeID returns the ID of this data directory.
 func (s *Set) NodeID() uint64 { return s.options.Identity.NodeID() }

@@ -23,78 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type EnableRoutingKeysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EnableRoutingKeysRequest) Reset() {
-	*x = EnableRoutingKeysRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EnableRoutingKeysRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EnableRoutingKeysRequest) ProtoMessage() {}
-
-func (x *EnableRoutingKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EnableRoutingKeysRequest.ProtoReflect.Descriptor instead.
-func (*EnableRoutingKeysRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{0}
-}
-
-type EnableRoutingKeysResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EnableRoutingKeysResponse) Reset() {
-	*x = EnableRoutingKeysResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EnableRoutingKeysResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EnableRoutingKeysResponse) ProtoMessage() {}
-
-func (x *EnableRoutingKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EnableRoutingKeysResponse.ProtoReflect.Descriptor instead.
-func (*EnableRoutingKeysResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{1}
-}
-
 type FinalizeUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check the nodes and change nothing.
@@ -105,7 +33,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +45,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +58,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *FinalizeUpgradeRequest) GetDryRun() bool {
@@ -153,7 +81,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +93,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +106,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *FinalizeUpgradeResponse) GetPreviousFormatVersion() uint32 {
@@ -224,17 +152,14 @@ type InitializeRequest struct {
 	// The addresses of the previous cluster's nodes that the operator has declared lost. They may be silent without force.
 	LostAddresses []string `protobuf:"bytes,20,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	// The store is a copy of the one that the previous cluster's running nodes use and cannot read. They keep running.
-	IsStoreCopy bool `protobuf:"varint,21,opt,name=is_store_copy,json=isStoreCopy,proto3" json:"is_store_copy,omitempty"`
-	// Start from another state in the bucket than the last published one. Leave restore false: a node of release 0.4.0
-	// ignores this field, and must refuse the call.
-	RestorePoint  *RestorePoint `protobuf:"bytes,30,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	IsStoreCopy   bool `protobuf:"varint,21,opt,name=is_store_copy,json=isStoreCopy,proto3" json:"is_store_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitializeRequest) Reset() {
 	*x = InitializeRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +171,7 @@ func (x *InitializeRequest) String() string {
 func (*InitializeRequest) ProtoMessage() {}
 
 func (x *InitializeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +184,7 @@ func (x *InitializeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeRequest.ProtoReflect.Descriptor instead.
 func (*InitializeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InitializeRequest) GetAddresses() []string {
@@ -332,176 +257,6 @@ func (x *InitializeRequest) GetIsStoreCopy() bool {
 	return false
 }
 
-func (x *InitializeRequest) GetRestorePoint() *RestorePoint {
-	if x != nil {
-		return x.RestorePoint
-	}
-	return nil
-}
-
-type RestorePoint struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Point:
-	//
-	//	*RestorePoint_AsOfTime
-	//	*RestorePoint_LastComplete
-	Point         isRestorePoint_Point `protobuf_oneof:"point"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestorePoint) Reset() {
-	*x = RestorePoint{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestorePoint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestorePoint) ProtoMessage() {}
-
-func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
-func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RestorePoint) GetPoint() isRestorePoint_Point {
-	if x != nil {
-		return x.Point
-	}
-	return nil
-}
-
-func (x *RestorePoint) GetAsOfTime() int64 {
-	if x != nil {
-		if x, ok := x.Point.(*RestorePoint_AsOfTime); ok {
-			return x.AsOfTime
-		}
-	}
-	return 0
-}
-
-func (x *RestorePoint) GetLastComplete() bool {
-	if x != nil {
-		if x, ok := x.Point.(*RestorePoint_LastComplete); ok {
-			return x.LastComplete
-		}
-	}
-	return false
-}
-
-type isRestorePoint_Point interface {
-	isRestorePoint_Point()
-}
-
-type RestorePoint_AsOfTime struct {
-	// Each partition's newest manifest without a change after this time, in Unix microseconds
-	AsOfTime int64 `protobuf:"varint,1,opt,name=as_of_time,json=asOfTime,proto3,oneof"`
-}
-
-type RestorePoint_LastComplete struct {
-	// Each partition's newest manifest whose objects all exist
-	LastComplete bool `protobuf:"varint,2,opt,name=last_complete,json=lastComplete,proto3,oneof"`
-}
-
-func (*RestorePoint_AsOfTime) isRestorePoint_Point() {}
-
-func (*RestorePoint_LastComplete) isRestorePoint_Point() {}
-
-// RestoredPartition describes the state from which a restore_point has started a partition.
-type RestoredPartition struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	FirstHash   string                 `protobuf:"bytes,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
-	LastHash    string                 `protobuf:"bytes,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
-	ManifestKey string                 `protobuf:"bytes,3,opt,name=manifest_key,json=manifestKey,proto3" json:"manifest_key,omitempty"`
-	// The partition has every change up to this time, in Unix microseconds, and no later one. 0 if it had none.
-	LastCommitTime int64 `protobuf:"varint,4,opt,name=last_commit_time,json=lastCommitTime,proto3" json:"last_commit_time,omitempty"`
-	// The same time of the newest manifest that the bucket had
-	NewestCommitTime int64 `protobuf:"varint,5,opt,name=newest_commit_time,json=newestCommitTime,proto3" json:"newest_commit_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *RestoredPartition) Reset() {
-	*x = RestoredPartition{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoredPartition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoredPartition) ProtoMessage() {}
-
-func (x *RestoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoredPartition.ProtoReflect.Descriptor instead.
-func (*RestoredPartition) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *RestoredPartition) GetFirstHash() string {
-	if x != nil {
-		return x.FirstHash
-	}
-	return ""
-}
-
-func (x *RestoredPartition) GetLastHash() string {
-	if x != nil {
-		return x.LastHash
-	}
-	return ""
-}
-
-func (x *RestoredPartition) GetManifestKey() string {
-	if x != nil {
-		return x.ManifestKey
-	}
-	return ""
-}
-
-func (x *RestoredPartition) GetLastCommitTime() int64 {
-	if x != nil {
-		return x.LastCommitTime
-	}
-	return 0
-}
-
-func (x *RestoredPartition) GetNewestCommitTime() int64 {
-	if x != nil {
-		return x.NewestCommitTime
-	}
-	return 0
-}
-
 type InitializeResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId      string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -509,16 +264,14 @@ type InitializeResponse struct {
 	NodeCount      uint32                 `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,4,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// What allow_missing_data could not restore, and which nodes force could not fence.
-	Warnings []string `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	// Empty without a restore_point
-	RestoredPartitions []*RestoredPartition `protobuf:"bytes,30,rep,name=restored_partitions,json=restoredPartitions,proto3" json:"restored_partitions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Warnings      []string `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitializeResponse) Reset() {
 	*x = InitializeResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +283,7 @@ func (x *InitializeResponse) String() string {
 func (*InitializeResponse) ProtoMessage() {}
 
 func (x *InitializeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +296,7 @@ func (x *InitializeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeResponse.ProtoReflect.Descriptor instead.
 func (*InitializeResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InitializeResponse) GetClusterId() string {
@@ -581,13 +334,6 @@ func (x *InitializeResponse) GetWarnings() []string {
 	return nil
 }
 
-func (x *InitializeResponse) GetRestoredPartitions() []*RestoredPartition {
-	if x != nil {
-		return x.RestoredPartitions
-	}
-	return nil
-}
-
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -596,7 +342,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +354,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +367,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type ClusterStatus struct {
@@ -650,16 +396,14 @@ type ClusterStatus struct {
 	// The version of the formats that the cluster writes. FinalizeUpgrade raises it.
 	FormatVersion uint32 `protobuf:"varint,14,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// A finalization waits for a node. A rollback is no longer possible.
-	IsFinalizing bool `protobuf:"varint,15,opt,name=is_finalizing,json=isFinalizing,proto3" json:"is_finalizing,omitempty"`
-	// Sessions whose IDs start with the same "{key}" are neighbors.
-	HasRoutingKeys bool `protobuf:"varint,30,opt,name=has_routing_keys,json=hasRoutingKeys,proto3" json:"has_routing_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsFinalizing  bool `protobuf:"varint,15,opt,name=is_finalizing,json=isFinalizing,proto3" json:"is_finalizing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +415,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +428,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -778,13 +522,6 @@ func (x *ClusterStatus) GetIsFinalizing() bool {
 	return false
 }
 
-func (x *ClusterStatus) GetHasRoutingKeys() bool {
-	if x != nil {
-		return x.HasRoutingKeys
-	}
-	return false
-}
-
 // Capacity holds mean utilizations of the live nodes. Above 1, the survivors could not serve the present load.
 type Capacity struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -798,7 +535,7 @@ type Capacity struct {
 
 func (x *Capacity) Reset() {
 	*x = Capacity{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +547,7 @@ func (x *Capacity) String() string {
 func (*Capacity) ProtoMessage() {}
 
 func (x *Capacity) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +560,7 @@ func (x *Capacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
 func (*Capacity) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Capacity) GetUtilization() float64 {
@@ -861,7 +598,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +610,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +623,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Problem) GetCode() string {
@@ -923,7 +660,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +672,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +685,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerStatus) GetLeaderAddress() string {
@@ -1014,7 +751,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +763,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +776,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetNodeId() string {
@@ -1197,7 +934,7 @@ type DiskStatus struct {
 
 func (x *DiskStatus) Reset() {
 	*x = DiskStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +946,7 @@ func (x *DiskStatus) String() string {
 func (*DiskStatus) ProtoMessage() {}
 
 func (x *DiskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +959,7 @@ func (x *DiskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
 func (*DiskStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiskStatus) GetSecondsUntilFull() int64 {
@@ -1257,7 +994,7 @@ type LatencyQuantiles struct {
 
 func (x *LatencyQuantiles) Reset() {
 	*x = LatencyQuantiles{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1006,7 @@ func (x *LatencyQuantiles) String() string {
 func (*LatencyQuantiles) ProtoMessage() {}
 
 func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1019,7 @@ func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyQuantiles.ProtoReflect.Descriptor instead.
 func (*LatencyQuantiles) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LatencyQuantiles) GetP50Ms() float64 {
@@ -1323,7 +1060,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1072,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1085,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionStatus) GetFirstHash() string {
@@ -1436,7 +1173,7 @@ type BucketDamage struct {
 
 func (x *BucketDamage) Reset() {
 	*x = BucketDamage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1185,7 @@ func (x *BucketDamage) String() string {
 func (*BucketDamage) ProtoMessage() {}
 
 func (x *BucketDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1198,7 @@ func (x *BucketDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketDamage.ProtoReflect.Descriptor instead.
 func (*BucketDamage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketDamage) GetObjectCount() uint32 {
@@ -1508,7 +1245,7 @@ type PartitionUsage struct {
 
 func (x *PartitionUsage) Reset() {
 	*x = PartitionUsage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1257,7 @@ func (x *PartitionUsage) String() string {
 func (*PartitionUsage) ProtoMessage() {}
 
 func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1270,7 @@ func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUsage.ProtoReflect.Descriptor instead.
 func (*PartitionUsage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionUsage) GetCommitsPerS() float64 {
@@ -1578,183 +1315,6 @@ func (x *PartitionUsage) GetOldestPendingErasureAgeMs() int64 {
 	return 0
 }
 
-type CheckStopRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The addresses or IDs of the nodes that would stop together. A node without a cluster accepts only its own address.
-	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckStopRequest) Reset() {
-	*x = CheckStopRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckStopRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckStopRequest) ProtoMessage() {}
-
-func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
-func (*CheckStopRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *CheckStopRequest) GetNodes() []string {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
-type CheckStopResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether reasons is empty.
-	IsSafeToStop bool `protobuf:"varint,1,opt,name=is_safe_to_stop,json=isSafeToStop,proto3" json:"is_safe_to_stop,omitempty"`
-	// One for each cause, with the groups that would have no quorum.
-	Reasons []string `protobuf:"bytes,2,rep,name=reasons,proto3" json:"reasons,omitempty"`
-	// Empty if the called node is not initialized.
-	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The result for each member if it alone stops.
-	Members       []*MemberStopResult `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckStopResponse) Reset() {
-	*x = CheckStopResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckStopResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckStopResponse) ProtoMessage() {}
-
-func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
-func (*CheckStopResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *CheckStopResponse) GetIsSafeToStop() bool {
-	if x != nil {
-		return x.IsSafeToStop
-	}
-	return false
-}
-
-func (x *CheckStopResponse) GetReasons() []string {
-	if x != nil {
-		return x.Reasons
-	}
-	return nil
-}
-
-func (x *CheckStopResponse) GetClusterId() string {
-	if x != nil {
-		return x.ClusterId
-	}
-	return ""
-}
-
-func (x *CheckStopResponse) GetMembers() []*MemberStopResult {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-type MemberStopResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	IsSafeToStop  bool                   `protobuf:"varint,3,opt,name=is_safe_to_stop,json=isSafeToStop,proto3" json:"is_safe_to_stop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MemberStopResult) Reset() {
-	*x = MemberStopResult{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MemberStopResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MemberStopResult) ProtoMessage() {}
-
-func (x *MemberStopResult) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MemberStopResult.ProtoReflect.Descriptor instead.
-func (*MemberStopResult) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *MemberStopResult) GetNodeId() string {
-	if x != nil {
-		return x.NodeId
-	}
-	return ""
-}
-
-func (x *MemberStopResult) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *MemberStopResult) GetIsSafeToStop() bool {
-	if x != nil {
-		return x.IsSafeToStop
-	}
-	return false
-}
-
 type DecommissionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An address or a node ID.
@@ -1767,7 +1327,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[22]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1339,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[22]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1352,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DecommissionRequest) GetNode() string {
@@ -1824,7 +1384,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[23]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1396,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[23]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1409,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DecommissionResponse) GetNodeId() string {
@@ -1902,16 +1462,13 @@ type ClusterSettings struct {
 	BufferLimitBytes int64 `protobuf:"varint,5,opt,name=buffer_limit_bytes,json=bufferLimitBytes,proto3" json:"buffer_limit_bytes,omitempty"`
 	// Unless 0, a node's index size at which new sessions, larger metadata and callers' own commit IDs are refused.
 	IndexLimitBytes int64 `protobuf:"varint,6,opt,name=index_limit_bytes,json=indexLimitBytes,proto3" json:"index_limit_bytes,omitempty"`
-	// The time for which earlier states stay in the bucket, up to a quarter of the erase deadline. If it is absent, it is
-	// that quarter, but at most 6 hours.
-	HistoryWindowMs *int64 `protobuf:"varint,7,opt,name=history_window_ms,json=historyWindowMs,proto3,oneof" json:"history_window_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[24]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1480,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[24]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1493,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterSettings) GetRevision() uint64 {
@@ -1981,13 +1538,6 @@ func (x *ClusterSettings) GetIndexLimitBytes() int64 {
 	return 0
 }
 
-func (x *ClusterSettings) GetHistoryWindowMs() int64 {
-	if x != nil && x.HistoryWindowMs != nil {
-		return *x.HistoryWindowMs
-	}
-	return 0
-}
-
 type ChangeSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All values, with the revision that follows the one in ClusterStatus.
@@ -1997,15 +1547,13 @@ type ChangeSettingsRequest struct {
 	// Required if the change removes the last limit and also changes a duration. A client of version 0.2 does not know
 	// the limits, and sends such a request unintentionally.
 	IsLimitRemovalConfirmed bool `protobuf:"varint,3,opt,name=is_limit_removal_confirmed,json=isLimitRemovalConfirmed,proto3" json:"is_limit_removal_confirmed,omitempty"`
-	// Required if the change removes history_window_ms, as a client of version 0.4 does unintentionally.
-	IsHistoryWindowResetConfirmed bool `protobuf:"varint,4,opt,name=is_history_window_reset_confirmed,json=isHistoryWindowResetConfirmed,proto3" json:"is_history_window_reset_confirmed,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ChangeSettingsRequest) Reset() {
 	*x = ChangeSettingsRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[25]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +1565,7 @@ func (x *ChangeSettingsRequest) String() string {
 func (*ChangeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[25]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +1578,7 @@ func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
@@ -2054,13 +1602,6 @@ func (x *ChangeSettingsRequest) GetIsLimitRemovalConfirmed() bool {
 	return false
 }
 
-func (x *ChangeSettingsRequest) GetIsHistoryWindowResetConfirmed() bool {
-	if x != nil {
-		return x.IsHistoryWindowResetConfirmed
-	}
-	return false
-}
-
 type SplitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any hash in the partition's range.
@@ -2071,7 +1612,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[26]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +1624,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[26]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +1637,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRequest) GetHash() string {
@@ -2117,7 +1658,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[27]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +1670,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[27]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +1683,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitResponse) GetLeftFirstHash() string {
@@ -2179,7 +1720,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[28]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +1732,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[28]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +1745,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -2258,7 +1799,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[29]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +1811,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[29]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +1824,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []string {
@@ -2338,7 +1879,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[30]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +1891,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[30]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +1904,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoveredGroup) GetName() string {
@@ -2399,15 +1940,13 @@ var File_qcommit_v1_admin_proto protoreflect.FileDescriptor
 const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16qcommit/v1/admin.proto\x12\n" +
-	"qcommit.v1\"\x1a\n" +
-	"\x18EnableRoutingKeysRequest\"\x1b\n" +
-	"\x19EnableRoutingKeysResponse\"1\n" +
+	"qcommit.v1\"1\n" +
 	"\x16FinalizeUpgradeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\x91\x01\n" +
 	"\x17FinalizeUpgradeResponse\x126\n" +
 	"\x17previous_format_version\x18\x01 \x01(\rR\x15previousFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xae\x03\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xef\x02\n" +
 	"\x11InitializeRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12\x18\n" +
@@ -2420,20 +1959,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"isStoreNew\x12/\n" +
 	"\x13discard_unpublished\x18\r \x01(\bR\x12discardUnpublished\x12%\n" +
 	"\x0elost_addresses\x18\x14 \x03(\tR\rlostAddresses\x12\"\n" +
-	"\ris_store_copy\x18\x15 \x01(\bR\visStoreCopy\x12=\n" +
-	"\rrestore_point\x18\x1e \x01(\v2\x18.qcommit.v1.RestorePointR\frestorePoint\"^\n" +
-	"\fRestorePoint\x12\x1e\n" +
-	"\n" +
-	"as_of_time\x18\x01 \x01(\x03H\x00R\basOfTime\x12%\n" +
-	"\rlast_complete\x18\x02 \x01(\bH\x00R\flastCompleteB\a\n" +
-	"\x05point\"\xca\x01\n" +
-	"\x11RestoredPartition\x12\x1d\n" +
-	"\n" +
-	"first_hash\x18\x01 \x01(\tR\tfirstHash\x12\x1b\n" +
-	"\tlast_hash\x18\x02 \x01(\tR\blastHash\x12!\n" +
-	"\fmanifest_key\x18\x03 \x01(\tR\vmanifestKey\x12(\n" +
-	"\x10last_commit_time\x18\x04 \x01(\x03R\x0elastCommitTime\x12,\n" +
-	"\x12newest_commit_time\x18\x05 \x01(\x03R\x10newestCommitTime\"\x87\x02\n" +
+	"\ris_store_copy\x18\x15 \x01(\bR\visStoreCopy\"\xb7\x01\n" +
 	"\x12InitializeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -2443,9 +1969,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\x12\x1a\n" +
-	"\bwarnings\x18\x05 \x03(\tR\bwarnings\x12N\n" +
-	"\x13restored_partitions\x18\x1e \x03(\v2\x1d.qcommit.v1.RestoredPartitionR\x12restoredPartitions\"\x12\n" +
-	"\x10GetStatusRequest\"\x9c\x05\n" +
+	"\bwarnings\x18\x05 \x03(\tR\bwarnings\"\x12\n" +
+	"\x10GetStatusRequest\"\xf2\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -2465,8 +1990,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\bcapacity\x18( \x01(\v2\x14.qcommit.v1.CapacityR\bcapacity\x12(\n" +
 	"\x10is_node_isolated\x18\r \x01(\bR\x0eisNodeIsolated\x12%\n" +
 	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\x12#\n" +
-	"\ris_finalizing\x18\x0f \x01(\bR\fisFinalizing\x12(\n" +
-	"\x10has_routing_keys\x18\x1e \x01(\bR\x0ehasRoutingKeys\"\xaa\x01\n" +
+	"\ris_finalizing\x18\x0f \x01(\bR\fisFinalizing\"\xaa\x01\n" +
 	"\bCapacity\x12 \n" +
 	"\vutilization\x18\x01 \x01(\x01R\vutilization\x12=\n" +
 	"\x1butilization_after_node_loss\x18\x02 \x01(\x01R\x18utilizationAfterNodeLoss\x12=\n" +
@@ -2542,19 +2066,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0ebuffered_bytes\x18\x03 \x01(\x03R\rbufferedBytes\x12!\n" +
 	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x125\n" +
 	"\x17oldest_unflushed_age_ms\x18\x05 \x01(\x03R\x14oldestUnflushedAgeMs\x12@\n" +
-	"\x1doldest_pending_erasure_age_ms\x18\x06 \x01(\x03R\x19oldestPendingErasureAgeMs\"(\n" +
-	"\x10CheckStopRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\xab\x01\n" +
-	"\x11CheckStopResponse\x12%\n" +
-	"\x0fis_safe_to_stop\x18\x01 \x01(\bR\fisSafeToStop\x12\x18\n" +
-	"\areasons\x18\x02 \x03(\tR\areasons\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\x126\n" +
-	"\amembers\x18\x04 \x03(\v2\x1c.qcommit.v1.MemberStopResultR\amembers\"l\n" +
-	"\x10MemberStopResult\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0fis_safe_to_stop\x18\x03 \x01(\bR\fisSafeToStop\"U\n" +
+	"\x1doldest_pending_erasure_age_ms\x18\x06 \x01(\x03R\x19oldestPendingErasureAgeMs\"U\n" +
 	"\x13DecommissionRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x11is_disk_destroyed\x18\x14 \x01(\bR\x0fisDiskDestroyed\"\xce\x01\n" +
@@ -2564,21 +2076,18 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x03 \x01(\rR\x15remainingReplicaCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12*\n" +
-	"\x11has_unerased_disk\x18\x14 \x01(\bR\x0fhasUnerasedDisk\"\xc5\x02\n" +
+	"\x11has_unerased_disk\x18\x14 \x01(\bR\x0fhasUnerasedDisk\"\xfe\x01\n" +
 	"\x0fClusterSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12*\n" +
 	"\x11erase_deadline_ms\x18\x03 \x01(\x03R\x0feraseDeadlineMs\x12&\n" +
 	"\x0fdedup_window_ms\x18\x04 \x01(\x03R\rdedupWindowMs\x12,\n" +
 	"\x12buffer_limit_bytes\x18\x05 \x01(\x03R\x10bufferLimitBytes\x12*\n" +
-	"\x11index_limit_bytes\x18\x06 \x01(\x03R\x0findexLimitBytes\x12/\n" +
-	"\x11history_window_ms\x18\a \x01(\x03H\x00R\x0fhistoryWindowMs\x88\x01\x01B\x14\n" +
-	"\x12_history_window_ms\"\x8b\x02\n" +
+	"\x11index_limit_bytes\x18\x06 \x01(\x03R\x0findexLimitBytes\"\xc1\x01\n" +
 	"\x15ChangeSettingsRequest\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
 	"\x15is_deletion_confirmed\x18\x02 \x01(\bR\x13isDeletionConfirmed\x12;\n" +
-	"\x1ais_limit_removal_confirmed\x18\x03 \x01(\bR\x17isLimitRemovalConfirmed\x12H\n" +
-	"!is_history_window_reset_confirmed\x18\x04 \x01(\bR\x1disHistoryWindowResetConfirmed\"\"\n" +
+	"\x1ais_limit_removal_confirmed\x18\x03 \x01(\bR\x17isLimitRemovalConfirmed\"\"\n" +
 	"\fSplitRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\"a\n" +
 	"\rSplitResponse\x12&\n" +
@@ -2603,18 +2112,16 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x10survivor_address\x18\x02 \x01(\tR\x0fsurvivorAddress\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause2\xc9\x05\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause2\x9d\x04\n" +
 	"\x05Admin\x12K\n" +
 	"\n" +
 	"Initialize\x12\x1d.qcommit.v1.InitializeRequest\x1a\x1e.qcommit.v1.InitializeResponse\x12D\n" +
-	"\tGetStatus\x12\x1c.qcommit.v1.GetStatusRequest\x1a\x19.qcommit.v1.ClusterStatus\x12H\n" +
-	"\tCheckStop\x12\x1c.qcommit.v1.CheckStopRequest\x1a\x1d.qcommit.v1.CheckStopResponse\x12Q\n" +
+	"\tGetStatus\x12\x1c.qcommit.v1.GetStatusRequest\x1a\x19.qcommit.v1.ClusterStatus\x12Q\n" +
 	"\fDecommission\x12\x1f.qcommit.v1.DecommissionRequest\x1a .qcommit.v1.DecommissionResponse\x12P\n" +
 	"\x0eChangeSettings\x12!.qcommit.v1.ChangeSettingsRequest\x1a\x1b.qcommit.v1.ClusterSettings\x12<\n" +
 	"\x05Split\x12\x18.qcommit.v1.SplitRequest\x1a\x19.qcommit.v1.SplitResponse\x12B\n" +
 	"\aRecover\x12\x1a.qcommit.v1.RecoverRequest\x1a\x1b.qcommit.v1.RecoverResponse\x12Z\n" +
-	"\x0fFinalizeUpgrade\x12\".qcommit.v1.FinalizeUpgradeRequest\x1a#.qcommit.v1.FinalizeUpgradeResponse\x12`\n" +
-	"\x11EnableRoutingKeys\x12$.qcommit.v1.EnableRoutingKeysRequest\x1a%.qcommit.v1.EnableRoutingKeysResponseB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3"
+	"\x0fFinalizeUpgrade\x12\".qcommit.v1.FinalizeUpgradeRequest\x1a#.qcommit.v1.FinalizeUpgradeResponseB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3"
 
 var (
 	file_qcommit_v1_admin_proto_rawDescOnce sync.Once
@@ -2628,81 +2135,67 @@ func file_qcommit_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_admin_proto_rawDescData
 }
 
-var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_qcommit_v1_admin_proto_goTypes = []any{
-	(*EnableRoutingKeysRequest)(nil),  // 0: qcommit.v1.EnableRoutingKeysRequest
-	(*EnableRoutingKeysResponse)(nil), // 1: qcommit.v1.EnableRoutingKeysResponse
-	(*FinalizeUpgradeRequest)(nil),    // 2: qcommit.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 3: qcommit.v1.FinalizeUpgradeResponse
-	(*InitializeRequest)(nil),         // 4: qcommit.v1.InitializeRequest
-	(*RestorePoint)(nil),              // 5: qcommit.v1.RestorePoint
-	(*RestoredPartition)(nil),         // 6: qcommit.v1.RestoredPartition
-	(*InitializeResponse)(nil),        // 7: qcommit.v1.InitializeResponse
-	(*GetStatusRequest)(nil),          // 8: qcommit.v1.GetStatusRequest
-	(*ClusterStatus)(nil),             // 9: qcommit.v1.ClusterStatus
-	(*Capacity)(nil),                  // 10: qcommit.v1.Capacity
-	(*Problem)(nil),                   // 11: qcommit.v1.Problem
-	(*ControllerStatus)(nil),          // 12: qcommit.v1.ControllerStatus
-	(*NodeStatus)(nil),                // 13: qcommit.v1.NodeStatus
-	(*DiskStatus)(nil),                // 14: qcommit.v1.DiskStatus
-	(*LatencyQuantiles)(nil),          // 15: qcommit.v1.LatencyQuantiles
-	(*PartitionStatus)(nil),           // 16: qcommit.v1.PartitionStatus
-	(*BucketDamage)(nil),              // 17: qcommit.v1.BucketDamage
-	(*PartitionUsage)(nil),            // 18: qcommit.v1.PartitionUsage
-	(*CheckStopRequest)(nil),          // 19: qcommit.v1.CheckStopRequest
-	(*CheckStopResponse)(nil),         // 20: qcommit.v1.CheckStopResponse
-	(*MemberStopResult)(nil),          // 21: qcommit.v1.MemberStopResult
-	(*DecommissionRequest)(nil),       // 22: qcommit.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),      // 23: qcommit.v1.DecommissionResponse
-	(*ClusterSettings)(nil),           // 24: qcommit.v1.ClusterSettings
-	(*ChangeSettingsRequest)(nil),     // 25: qcommit.v1.ChangeSettingsRequest
-	(*SplitRequest)(nil),              // 26: qcommit.v1.SplitRequest
-	(*SplitResponse)(nil),             // 27: qcommit.v1.SplitResponse
-	(*RecoverRequest)(nil),            // 28: qcommit.v1.RecoverRequest
-	(*RecoverResponse)(nil),           // 29: qcommit.v1.RecoverResponse
-	(*RecoveredGroup)(nil),            // 30: qcommit.v1.RecoveredGroup
+	(*FinalizeUpgradeRequest)(nil),  // 0: qcommit.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 1: qcommit.v1.FinalizeUpgradeResponse
+	(*InitializeRequest)(nil),       // 2: qcommit.v1.InitializeRequest
+	(*InitializeResponse)(nil),      // 3: qcommit.v1.InitializeResponse
+	(*GetStatusRequest)(nil),        // 4: qcommit.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 5: qcommit.v1.ClusterStatus
+	(*Capacity)(nil),                // 6: qcommit.v1.Capacity
+	(*Problem)(nil),                 // 7: qcommit.v1.Problem
+	(*ControllerStatus)(nil),        // 8: qcommit.v1.ControllerStatus
+	(*NodeStatus)(nil),              // 9: qcommit.v1.NodeStatus
+	(*DiskStatus)(nil),              // 10: qcommit.v1.DiskStatus
+	(*LatencyQuantiles)(nil),        // 11: qcommit.v1.LatencyQuantiles
+	(*PartitionStatus)(nil),         // 12: qcommit.v1.PartitionStatus
+	(*BucketDamage)(nil),            // 13: qcommit.v1.BucketDamage
+	(*PartitionUsage)(nil),          // 14: qcommit.v1.PartitionUsage
+	(*DecommissionRequest)(nil),     // 15: qcommit.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 16: qcommit.v1.DecommissionResponse
+	(*ClusterSettings)(nil),         // 17: qcommit.v1.ClusterSettings
+	(*ChangeSettingsRequest)(nil),   // 18: qcommit.v1.ChangeSettingsRequest
+	(*SplitRequest)(nil),            // 19: qcommit.v1.SplitRequest
+	(*SplitResponse)(nil),           // 20: qcommit.v1.SplitResponse
+	(*RecoverRequest)(nil),          // 21: qcommit.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 22: qcommit.v1.RecoverResponse
+	(*RecoveredGroup)(nil),          // 23: qcommit.v1.RecoveredGroup
 }
 var file_qcommit_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: qcommit.v1.InitializeRequest.restore_point:type_name -> qcommit.v1.RestorePoint
-	6,  // 1: qcommit.v1.InitializeResponse.restored_partitions:type_name -> qcommit.v1.RestoredPartition
-	11, // 2: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
-	12, // 3: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
-	13, // 4: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
-	16, // 5: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
-	18, // 6: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
-	24, // 7: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
-	10, // 8: qcommit.v1.ClusterStatus.capacity:type_name -> qcommit.v1.Capacity
-	15, // 9: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	14, // 10: qcommit.v1.NodeStatus.disk:type_name -> qcommit.v1.DiskStatus
-	18, // 11: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
-	17, // 12: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
-	21, // 13: qcommit.v1.CheckStopResponse.members:type_name -> qcommit.v1.MemberStopResult
-	24, // 14: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
-	30, // 15: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	30, // 16: qcommit.v1.RecoverResponse.waiting_groups:type_name -> qcommit.v1.RecoveredGroup
-	4,  // 17: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	8,  // 18: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	19, // 19: qcommit.v1.Admin.CheckStop:input_type -> qcommit.v1.CheckStopRequest
-	22, // 20: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	25, // 21: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
-	26, // 22: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	28, // 23: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	2,  // 24: qcommit.v1.Admin.FinalizeUpgrade:input_type -> qcommit.v1.FinalizeUpgradeRequest
-	0,  // 25: qcommit.v1.Admin.EnableRoutingKeys:input_type -> qcommit.v1.EnableRoutingKeysRequest
-	7,  // 26: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	9,  // 27: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	20, // 28: qcommit.v1.Admin.CheckStop:output_type -> qcommit.v1.CheckStopResponse
-	23, // 29: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	24, // 30: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
-	27, // 31: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	29, // 32: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	3,  // 33: qcommit.v1.Admin.FinalizeUpgrade:output_type -> qcommit.v1.FinalizeUpgradeResponse
-	1,  // 34: qcommit.v1.Admin.EnableRoutingKeys:output_type -> qcommit.v1.EnableRoutingKeysResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
+	8,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
+	9,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
+	12, // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
+	14, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
+	17, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
+	6,  // 6: qcommit.v1.ClusterStatus.capacity:type_name -> qcommit.v1.Capacity
+	11, // 7: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	10, // 8: qcommit.v1.NodeStatus.disk:type_name -> qcommit.v1.DiskStatus
+	14, // 9: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
+	13, // 10: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
+	17, // 11: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
+	23, // 12: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
+	23, // 13: qcommit.v1.RecoverResponse.waiting_groups:type_name -> qcommit.v1.RecoveredGroup
+	2,  // 14: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	4,  // 15: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	15, // 16: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	18, // 17: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	19, // 18: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	21, // 19: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	0,  // 20: qcommit.v1.Admin.FinalizeUpgrade:input_type -> qcommit.v1.FinalizeUpgradeRequest
+	3,  // 21: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	5,  // 22: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	16, // 23: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	17, // 24: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	20, // 25: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	22, // 26: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	1,  // 27: qcommit.v1.Admin.FinalizeUpgrade:output_type -> qcommit.v1.FinalizeUpgradeResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_admin_proto_init() }
@@ -2710,19 +2203,14 @@ func file_qcommit_v1_admin_proto_init() {
 	if File_qcommit_v1_admin_proto != nil {
 		return
 	}
-	file_qcommit_v1_admin_proto_msgTypes[5].OneofWrappers = []any{
-		(*RestorePoint_AsOfTime)(nil),
-		(*RestorePoint_LastComplete)(nil),
-	}
-	file_qcommit_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_qcommit_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
+	file_qcommit_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_admin_proto_rawDesc), len(file_qcommit_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,15 +21,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Initialize_FullMethodName        = "/qcommit.v1.Admin/Initialize"
-	Admin_GetStatus_FullMethodName         = "/qcommit.v1.Admin/GetStatus"
-	Admin_CheckStop_FullMethodName         = "/qcommit.v1.Admin/CheckStop"
-	Admin_Decommission_FullMethodName      = "/qcommit.v1.Admin/Decommission"
-	Admin_ChangeSettings_FullMethodName    = "/qcommit.v1.Admin/ChangeSettings"
-	Admin_Split_FullMethodName             = "/qcommit.v1.Admin/Split"
-	Admin_Recover_FullMethodName           = "/qcommit.v1.Admin/Recover"
-	Admin_FinalizeUpgrade_FullMethodName   = "/qcommit.v1.Admin/FinalizeUpgrade"
-	Admin_EnableRoutingKeys_FullMethodName = "/qcommit.v1.Admin/EnableRoutingKeys"
+	Admin_Initialize_FullMethodName      = "/qcommit.v1.Admin/Initialize"
+	Admin_GetStatus_FullMethodName       = "/qcommit.v1.Admin/GetStatus"
+	Admin_Decommission_FullMethodName    = "/qcommit.v1.Admin/Decommission"
+	Admin_ChangeSettings_FullMethodName  = "/qcommit.v1.Admin/ChangeSettings"
+	Admin_Split_FullMethodName           = "/qcommit.v1.Admin/Split"
+	Admin_Recover_FullMethodName         = "/qcommit.v1.Admin/Recover"
+	Admin_FinalizeUpgrade_FullMethodName = "/qcommit.v1.Admin/FinalizeUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -43,8 +41,6 @@ type AdminClient interface {
 	Initialize(ctx context.Context, in *InitializeRequest, opts ...grpc.CallOption) (*InitializeResponse, error)
 	// GetStatus also answers before initialization and while the controller has no quorum.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
-	// CheckStop probes all nodes, and reports whether every group keeps a quorum of current voters without the given ones.
-	CheckStop(ctx context.Context, in *CheckStopRequest, opts ...grpc.CallOption) (*CheckStopResponse, error)
 	// Decommission starts moving a node's replicas away. Repeat the call to follow the progress.
 	Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error)
 	// ChangeSettings replaces the cluster's settings, and returns when they are also in the bucket. It
@@ -57,9 +53,6 @@ type AdminClient interface {
 	// FinalizeUpgrade makes the cluster use the formats of its nodes' release, which ends the possibility of a rollback.
 	// It fails with FAILED_PRECONDITION while a node is silent or runs an older release. It can be repeated.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
-	// EnableRoutingKeys turns routing keys on in a cluster that an earlier release has created. It fails with
-	// FAILED_PRECONDITION while any session ID has the form of one. It can be repeated.
-	EnableRoutingKeys(ctx context.Context, in *EnableRoutingKeysRequest, opts ...grpc.CallOption) (*EnableRoutingKeysResponse, error)
 }
 
 type adminClient struct {
@@ -84,16 +77,6 @@ func (c *adminClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
 	err := c.cc.Invoke(ctx, Admin_GetStatus_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *adminClient) CheckStop(ctx context.Context, in *CheckStopRequest, opts ...grpc.CallOption) (*CheckStopResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CheckStopResponse)
-	err := c.cc.Invoke(ctx, Admin_CheckStop_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -150,16 +133,6 @@ func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRe
 	return out, nil
 }
 
-func (c *adminClient) EnableRoutingKeys(ctx context.Context, in *EnableRoutingKeysRequest, opts ...grpc.CallOption) (*EnableRoutingKeysResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(EnableRoutingKeysResponse)
-	err := c.cc.Invoke(ctx, Admin_EnableRoutingKeys_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -171,8 +144,6 @@ type AdminServer interface {
 	Initialize(context.Context, *InitializeRequest) (*InitializeResponse, error)
 	// GetStatus also answers before initialization and while the controller has no quorum.
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
-	// CheckStop probes all nodes, and reports whether every group keeps a quorum of current voters without the given ones.
-	CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error)
 	// Decommission starts moving a node's replicas away. Repeat the call to follow the progress.
 	Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error)
 	// ChangeSettings replaces the cluster's settings, and returns when they are also in the bucket. It
@@ -185,9 +156,6 @@ type AdminServer interface {
 	// FinalizeUpgrade makes the cluster use the formats of its nodes' release, which ends the possibility of a rollback.
 	// It fails with FAILED_PRECONDITION while a node is silent or runs an older release. It can be repeated.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
-	// EnableRoutingKeys turns routing keys on in a cluster that an earlier release has created. It fails with
-	// FAILED_PRECONDITION while any session ID has the form of one. It can be repeated.
-	EnableRoutingKeys(context.Context, *EnableRoutingKeysRequest) (*EnableRoutingKeysResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -204,9 +172,6 @@ func (UnimplementedAdminServer) Initialize(context.Context, *InitializeRequest) 
 func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
 }
-func (UnimplementedAdminServer) CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method CheckStop not implemented")
-}
 func (UnimplementedAdminServer) Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decommission not implemented")
 }
@@ -221,9 +186,6 @@ func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*Reco
 }
 func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
-}
-func (UnimplementedAdminServer) EnableRoutingKeys(context.Context, *EnableRoutingKeysRequest) (*EnableRoutingKeysResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method EnableRoutingKeys not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -278,24 +240,6 @@ func _Admin_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).GetStatus(ctx, req.(*GetStatusRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Admin_CheckStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CheckStopRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).CheckStop(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_CheckStop_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).CheckStop(ctx, req.(*CheckStopRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -390,24 +334,6 @@ func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_EnableRoutingKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(EnableRoutingKeysRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).EnableRoutingKeys(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_EnableRoutingKeys_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).EnableRoutingKeys(ctx, req.(*EnableRoutingKeysRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -422,10 +348,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Admin_GetStatus_Handler,
-		},
-		{
-			MethodName: "CheckStop",
-			Handler:    _Admin_CheckStop_Handler,
 		},
 		{
 			MethodName: "Decommission",
@@ -446,10 +368,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinalizeUpgrade",
 			Handler:    _Admin_FinalizeUpgrade_Handler,
-		},
-		{
-			MethodName: "EnableRoutingKeys",
-			Handler:    _Admin_EnableRoutingKeys_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

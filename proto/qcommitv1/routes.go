@@ -30,8 +30,3 @@ func (x *Routes) FindRoute(hash uint64) *Route {
 	}
 	return routes[index]
 }
-
-// GetHasRoutingKeys reports whether the cluster has routing keys. x may be nil.
-func (x *Routes) GetHasRoutingKeys() bool {
-	return len(x.GetRoutes()) > 0 && x.Routes[0].HasRoutingKeys
-}

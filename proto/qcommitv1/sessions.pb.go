@@ -95,7 +95,6 @@ const (
 	ErrorCode_ERROR_CODE_WRITER_FENCED  ErrorCode = 15
 	ErrorCode_ERROR_CODE_SESSION_CLOSED ErrorCode = 16
 	ErrorCode_ERROR_CODE_SEQUENCE_GAP   ErrorCode = 17
-	ErrorCode_ERROR_CODE_QUOTA_EXCEEDED ErrorCode = 18
 )
 
 // Enum value maps for ErrorCode.
@@ -119,7 +118,6 @@ var (
 		15: "ERROR_CODE_WRITER_FENCED",
 		16: "ERROR_CODE_SESSION_CLOSED",
 		17: "ERROR_CODE_SEQUENCE_GAP",
-		18: "ERROR_CODE_QUOTA_EXCEEDED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":       0,
@@ -140,7 +138,6 @@ var (
 		"ERROR_CODE_WRITER_FENCED":     15,
 		"ERROR_CODE_SESSION_CLOSED":    16,
 		"ERROR_CODE_SEQUENCE_GAP":      17,
-		"ERROR_CODE_QUOTA_EXCEEDED":    18,
 	}
 )
 
@@ -1630,10 +1627,8 @@ func (x *Push) GetListChanges() *ListChangesResponse {
 }
 
 type StatRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	SessionId string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	// Reads the messages whose size the index lacks, also from the object store, so that the response has size_bytes.
-	MeasuresSize  bool `protobuf:"varint,2,opt,name=measures_size,json=measuresSize,proto3" json:"measures_size,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SessionId     string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,13 +1668,6 @@ func (x *StatRequest) GetSessionId() string {
 		return x.SessionId
 	}
 	return ""
-}
-
-func (x *StatRequest) GetMeasuresSize() bool {
-	if x != nil {
-		return x.MeasuresSize
-	}
-	return false
 }
 
 type StatResponse struct {
@@ -2089,853 +2077,6 @@ func (*FlushResponse) Descriptor() ([]byte, []int) {
 	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
 }
 
-// IssueTokenRequest fails with VERSION_CONFLICT if an unexpired token has the name.
-type IssueTokenRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 256 bytes of UTF-8 without control characters. The audit log identifies the token by it.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// One of metrics, read-only, read-write and admin.
-	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// Unless empty, limits the token to the session IDs that start with it.
-	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The token expires this long after it is issued. 0 means never.
-	TtlMs uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	// Empty, or 22 to 128 random characters that are as secret as the token. A repetition of the request with them
-	// returns the same token, unless that has been revoked.
-	RetrySecret   string `protobuf:"bytes,5,opt,name=retry_secret,json=retrySecret,proto3" json:"retry_secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IssueTokenRequest) Reset() {
-	*x = IssueTokenRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IssueTokenRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IssueTokenRequest) ProtoMessage() {}
-
-func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
-func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *IssueTokenRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *IssueTokenRequest) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *IssueTokenRequest) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *IssueTokenRequest) GetTtlMs() uint64 {
-	if x != nil {
-		return x.TtlMs
-	}
-	return 0
-}
-
-func (x *IssueTokenRequest) GetRetrySecret() string {
-	if x != nil {
-		return x.RetrySecret
-	}
-	return ""
-}
-
-type IssueTokenResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cluster keeps only its digest, so it cannot be shown again.
-	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	// 0 if the token does not expire.
-	ExpiryTime    int64 `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IssueTokenResponse) Reset() {
-	*x = IssueTokenResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IssueTokenResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IssueTokenResponse) ProtoMessage() {}
-
-func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
-func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *IssueTokenResponse) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
-}
-
-func (x *IssueTokenResponse) GetExpiryTime() int64 {
-	if x != nil {
-		return x.ExpiryTime
-	}
-	return 0
-}
-
-type RevokeTokenRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Changes nothing.
-	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Unless empty, the token_id of a dry run. A delayed request then spares a later token with the same name.
-	TokenId       string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokeTokenRequest) Reset() {
-	*x = RevokeTokenRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokeTokenRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokeTokenRequest) ProtoMessage() {}
-
-func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
-func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *RevokeTokenRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *RevokeTokenRequest) GetDryRun() bool {
-	if x != nil {
-		return x.DryRun
-	}
-	return false
-}
-
-func (x *RevokeTokenRequest) GetTokenId() string {
-	if x != nil {
-		return x.TokenId
-	}
-	return ""
-}
-
-type RevokeTokenResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if no token had the name, and with token_id that ID.
-	Revoked bool `protobuf:"varint,1,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	// Only for a dry run. It is not empty.
-	TokenId       string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokeTokenResponse) Reset() {
-	*x = RevokeTokenResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokeTokenResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokeTokenResponse) ProtoMessage() {}
-
-func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
-func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *RevokeTokenResponse) GetRevoked() bool {
-	if x != nil {
-		return x.Revoked
-	}
-	return false
-}
-
-func (x *RevokeTokenResponse) GetTokenId() string {
-	if x != nil {
-		return x.TokenId
-	}
-	return ""
-}
-
-type ListTokensRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// That of the previous page, or empty.
-	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// At most 1,000, which is also the default.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListTokensRequest) Reset() {
-	*x = ListTokensRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListTokensRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListTokensRequest) ProtoMessage() {}
-
-func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
-func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *ListTokensRequest) GetCursor() string {
-	if x != nil {
-		return x.Cursor
-	}
-	return ""
-}
-
-func (x *ListTokensRequest) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-type ListTokensResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sorted by name.
-	Tokens []*TokenSummary `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	// Empty after the last page.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListTokensResponse) Reset() {
-	*x = ListTokensResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListTokensResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListTokensResponse) ProtoMessage() {}
-
-func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
-func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *ListTokensResponse) GetTokens() []*TokenSummary {
-	if x != nil {
-		return x.Tokens
-	}
-	return nil
-}
-
-func (x *ListTokensResponse) GetCursor() string {
-	if x != nil {
-		return x.Cursor
-	}
-	return ""
-}
-
-type TokenSummary struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role   string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Prefix string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// 0 if the token does not expire.
-	ExpiryTime    int64 `protobuf:"varint,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TokenSummary) Reset() {
-	*x = TokenSummary{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TokenSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TokenSummary) ProtoMessage() {}
-
-func (x *TokenSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TokenSummary.ProtoReflect.Descriptor instead.
-func (*TokenSummary) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{30}
-}
-
-func (x *TokenSummary) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *TokenSummary) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *TokenSummary) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *TokenSummary) GetExpiryTime() int64 {
-	if x != nil {
-		return x.ExpiryTime
-	}
-	return 0
-}
-
-// Policy restricts the sessions whose IDs start with prefix. 0 and false restrict nothing.
-type Policy struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// A session is deleted this long after its last commit.
-	RetentionMs uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	// Refuses commits, and allows deletes.
-	ReadOnly bool `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	// Refuses every removal, and suspends expiry.
-	Hold bool `protobuf:"varint,4,opt,name=hold,proto3" json:"hold,omitempty"`
-	// A quota for the size_bytes of the prefix, and also for its overhead_bytes.
-	MaxBytes       uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	MaxCommitsPerS uint64 `protobuf:"varint,6,opt,name=max_commits_per_s,json=maxCommitsPerS,proto3" json:"max_commits_per_s,omitempty"`
-	// Only in a response: the policies of shorter prefixes, which apply too. The shortest is first.
-	Inherited []*Policy `protobuf:"bytes,7,rep,name=inherited,proto3" json:"inherited,omitempty"`
-	// Only from get_policy. It changes with each set_policy of the prefix, and of a few other prefixes.
-	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Policy) Reset() {
-	*x = Policy{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Policy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Policy) ProtoMessage() {}
-
-func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
-func (*Policy) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *Policy) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *Policy) GetRetentionMs() uint64 {
-	if x != nil {
-		return x.RetentionMs
-	}
-	return 0
-}
-
-func (x *Policy) GetReadOnly() bool {
-	if x != nil {
-		return x.ReadOnly
-	}
-	return false
-}
-
-func (x *Policy) GetHold() bool {
-	if x != nil {
-		return x.Hold
-	}
-	return false
-}
-
-func (x *Policy) GetMaxBytes() uint64 {
-	if x != nil {
-		return x.MaxBytes
-	}
-	return 0
-}
-
-func (x *Policy) GetMaxCommitsPerS() uint64 {
-	if x != nil {
-		return x.MaxCommitsPerS
-	}
-	return 0
-}
-
-func (x *Policy) GetInherited() []*Policy {
-	if x != nil {
-		return x.Inherited
-	}
-	return nil
-}
-
-func (x *Policy) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-// SetPolicyRequest changes the fields of a Policy that it has, and keeps the others.
-type SetPolicyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Must not be empty.
-	Prefix         string  `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	RetentionMs    *uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
-	ReadOnly       *bool   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3,oneof" json:"read_only,omitempty"`
-	Hold           *bool   `protobuf:"varint,4,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
-	MaxBytes       *uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
-	MaxCommitsPerS *uint64 `protobuf:"varint,6,opt,name=max_commits_per_s,json=maxCommitsPerS,proto3,oneof" json:"max_commits_per_s,omitempty"`
-	// The request fails with VERSION_CONFLICT unless this is Policy.revision. A client that repeats its requests sets it,
-	// so that a delayed attempt cannot undo a later change.
-	ExpectedRevision *uint64 `protobuf:"varint,7,opt,name=expected_revision,json=expectedRevision,proto3,oneof" json:"expected_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *SetPolicyRequest) Reset() {
-	*x = SetPolicyRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetPolicyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetPolicyRequest) ProtoMessage() {}
-
-func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
-func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *SetPolicyRequest) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *SetPolicyRequest) GetRetentionMs() uint64 {
-	if x != nil && x.RetentionMs != nil {
-		return *x.RetentionMs
-	}
-	return 0
-}
-
-func (x *SetPolicyRequest) GetReadOnly() bool {
-	if x != nil && x.ReadOnly != nil {
-		return *x.ReadOnly
-	}
-	return false
-}
-
-func (x *SetPolicyRequest) GetHold() bool {
-	if x != nil && x.Hold != nil {
-		return *x.Hold
-	}
-	return false
-}
-
-func (x *SetPolicyRequest) GetMaxBytes() uint64 {
-	if x != nil && x.MaxBytes != nil {
-		return *x.MaxBytes
-	}
-	return 0
-}
-
-func (x *SetPolicyRequest) GetMaxCommitsPerS() uint64 {
-	if x != nil && x.MaxCommitsPerS != nil {
-		return *x.MaxCommitsPerS
-	}
-	return 0
-}
-
-func (x *SetPolicyRequest) GetExpectedRevision() uint64 {
-	if x != nil && x.ExpectedRevision != nil {
-		return *x.ExpectedRevision
-	}
-	return 0
-}
-
-type GetPolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetPolicyRequest) Reset() {
-	*x = GetPolicyRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetPolicyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetPolicyRequest) ProtoMessage() {}
-
-func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
-func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *GetPolicyRequest) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-type GetUsageRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty selects every session.
-	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetUsageRequest) Reset() {
-	*x = GetUsageRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetUsageRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetUsageRequest) ProtoMessage() {}
-
-func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
-func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *GetUsageRequest) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-type Usage struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	SessionCount uint64                 `protobuf:"varint,1,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
-	// The sum of the uncompressed sizes of their messages.
-	SizeBytes uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// The sessions that size_bytes omits, because messages of unknown size are lost.
-	DamagedSessionCount uint64 `protobuf:"varint,3,opt,name=damaged_session_count,json=damagedSessionCount,proto3" json:"damaged_session_count,omitempty"`
-	// The sizes of their IDs and metadata, plus 1 for each message.
-	OverheadBytes uint64 `protobuf:"varint,4,opt,name=overhead_bytes,json=overheadBytes,proto3" json:"overhead_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Usage) Reset() {
-	*x = Usage{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Usage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Usage) ProtoMessage() {}
-
-func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
-func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *Usage) GetSessionCount() uint64 {
-	if x != nil {
-		return x.SessionCount
-	}
-	return 0
-}
-
-func (x *Usage) GetSizeBytes() uint64 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
-}
-
-func (x *Usage) GetDamagedSessionCount() uint64 {
-	if x != nil {
-		return x.DamagedSessionCount
-	}
-	return 0
-}
-
-func (x *Usage) GetOverheadBytes() uint64 {
-	if x != nil {
-		return x.OverheadBytes
-	}
-	return 0
-}
-
-// NodeQuery passes between nodes, to the leader of the partition that contains hash, and back.
-type NodeQuery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hash  uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	// A message of internal/tenancy.proto. It is decoded only after its sender is authorized.
-	Body          []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeQuery) Reset() {
-	*x = NodeQuery{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeQuery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeQuery) ProtoMessage() {}
-
-func (x *NodeQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeQuery.ProtoReflect.Descriptor instead.
-func (*NodeQuery) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *NodeQuery) GetHash() uint64 {
-	if x != nil {
-		return x.Hash
-	}
-	return 0
-}
-
-func (x *NodeQuery) GetBody() []byte {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
 // ListPartitionRequest lists the sessions of the partition that contains first_hash.
 type ListPartitionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2953,7 +2094,7 @@ type ListPartitionRequest struct {
 
 func (x *ListPartitionRequest) Reset() {
 	*x = ListPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[37]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +2106,7 @@ func (x *ListPartitionRequest) String() string {
 func (*ListPartitionRequest) ProtoMessage() {}
 
 func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[37]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +2119,7 @@ func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{37}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPartitionRequest) GetFirstHash() uint64 {
@@ -3032,16 +2173,14 @@ type ListPartitionResponse struct {
 	// Set if the scan ended early, after many deleted sessions. The response is complete up to this ID, inclusive.
 	LastScannedId string `protobuf:"bytes,4,opt,name=last_scanned_id,json=lastScannedId,proto3" json:"last_scanned_id,omitempty"`
 	// Every earlier change in this hash range has a lower version, and no later one has. 0 before version 0.3.0.
-	NextVersion uint64 `protobuf:"varint,5,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
-	// The range is one of hashes with routing keys. Only then may a list omit the hashes of other keys.
-	HasRoutingKeys bool `protobuf:"varint,6,opt,name=has_routing_keys,json=hasRoutingKeys,proto3" json:"has_routing_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	NextVersion   uint64 `protobuf:"varint,5,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPartitionResponse) Reset() {
 	*x = ListPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[38]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +2192,7 @@ func (x *ListPartitionResponse) String() string {
 func (*ListPartitionResponse) ProtoMessage() {}
 
 func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[38]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +2205,7 @@ func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{38}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPartitionResponse) GetSessions() []*SessionSummary {
@@ -3104,26 +2243,17 @@ func (x *ListPartitionResponse) GetNextVersion() uint64 {
 	return 0
 }
 
-func (x *ListPartitionResponse) GetHasRoutingKeys() bool {
-	if x != nil {
-		return x.HasRoutingKeys
-	}
-	return false
-}
-
 // FlushPartitionRequest flushes the partition that contains first_hash.
 type FlushPartitionRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
-	// Unless empty, it selects the partition instead. A node of 0.4.0 ignores it, so first_hash is then its XXH64.
-	SessionId     string `protobuf:"bytes,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash     uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlushPartitionRequest) Reset() {
 	*x = FlushPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[39]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +2265,7 @@ func (x *FlushPartitionRequest) String() string {
 func (*FlushPartitionRequest) ProtoMessage() {}
 
 func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[39]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +2278,7 @@ func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionRequest.ProtoReflect.Descriptor instead.
 func (*FlushPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{39}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FlushPartitionRequest) GetFirstHash() uint64 {
@@ -3158,26 +2288,17 @@ func (x *FlushPartitionRequest) GetFirstHash() uint64 {
 	return 0
 }
 
-func (x *FlushPartitionRequest) GetSessionId() string {
-	if x != nil {
-		return x.SessionId
-	}
-	return ""
-}
-
 type FlushPartitionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The flush covered first_hash to last_hash, inclusive.
-	LastHash uint64 `protobuf:"fixed64,1,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
-	// As in Route.
-	HasRoutingKeys bool `protobuf:"varint,2,opt,name=has_routing_keys,json=hasRoutingKeys,proto3" json:"has_routing_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LastHash      uint64 `protobuf:"fixed64,1,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlushPartitionResponse) Reset() {
 	*x = FlushPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[40]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +2310,7 @@ func (x *FlushPartitionResponse) String() string {
 func (*FlushPartitionResponse) ProtoMessage() {}
 
 func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[40]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +2323,7 @@ func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionResponse.ProtoReflect.Descriptor instead.
 func (*FlushPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{40}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FlushPartitionResponse) GetLastHash() uint64 {
@@ -3210,13 +2331,6 @@ func (x *FlushPartitionResponse) GetLastHash() uint64 {
 		return x.LastHash
 	}
 	return 0
-}
-
-func (x *FlushPartitionResponse) GetHasRoutingKeys() bool {
-	if x != nil {
-		return x.HasRoutingKeys
-	}
-	return false
 }
 
 // Request has exactly one operation set. A node that does not lead the partition answers NOT_LEADER.
@@ -3250,29 +2364,15 @@ type Request struct {
 	CommitV3 *CommitRequest `protobuf:"bytes,16,opt,name=commit_v3,json=commitV3,proto3" json:"commit_v3,omitempty"`
 	DeleteV2 *DeleteRequest `protobuf:"bytes,17,opt,name=delete_v2,json=deleteV2,proto3" json:"delete_v2,omitempty"`
 	// Any node executes this operation, whichever partitions it leads.
-	WatchPrefix *WatchPrefixRequest `protobuf:"bytes,20,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
-	ListChanges *ListChangesRequest `protobuf:"bytes,21,opt,name=list_changes,json=listChanges,proto3" json:"list_changes,omitempty"`
-	// Unless empty, the request has the rights and takes the capacity of this token instead of its stream's. A client
-	// sets it only if Routes.accepts_request_tokens is true, because a node of 0.4.0 would ignore it.
-	Token string `protobuf:"bytes,22,opt,name=token,proto3" json:"token,omitempty"`
-	// Only from a node: identifies the token of a forwarded request, which the leader refuses if that is revoked.
-	TokenReference []byte `protobuf:"bytes,23,opt,name=token_reference,json=tokenReference,proto3" json:"token_reference,omitempty"`
-	// Any node executes these three operations.
-	IssueToken  *IssueTokenRequest  `protobuf:"bytes,24,opt,name=issue_token,json=issueToken,proto3" json:"issue_token,omitempty"`
-	RevokeToken *RevokeTokenRequest `protobuf:"bytes,25,opt,name=revoke_token,json=revokeToken,proto3" json:"revoke_token,omitempty"`
-	ListTokens  *ListTokensRequest  `protobuf:"bytes,26,opt,name=list_tokens,json=listTokens,proto3" json:"list_tokens,omitempty"`
-	// Any node executes these three operations.
-	SetPolicy     *SetPolicyRequest `protobuf:"bytes,30,opt,name=set_policy,json=setPolicy,proto3" json:"set_policy,omitempty"`
-	GetPolicy     *GetPolicyRequest `protobuf:"bytes,31,opt,name=get_policy,json=getPolicy,proto3" json:"get_policy,omitempty"`
-	GetUsage      *GetUsageRequest  `protobuf:"bytes,32,opt,name=get_usage,json=getUsage,proto3" json:"get_usage,omitempty"`
-	NodeQuery     *NodeQuery        `protobuf:"bytes,33,opt,name=node_query,json=nodeQuery,proto3" json:"node_query,omitempty"`
+	WatchPrefix   *WatchPrefixRequest `protobuf:"bytes,20,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
+	ListChanges   *ListChangesRequest `protobuf:"bytes,21,opt,name=list_changes,json=listChanges,proto3" json:"list_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[41]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +2384,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[41]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +2397,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{41}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Request) GetId() uint64 {
@@ -3433,69 +2533,6 @@ func (x *Request) GetListChanges() *ListChangesRequest {
 	return nil
 }
 
-func (x *Request) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
-}
-
-func (x *Request) GetTokenReference() []byte {
-	if x != nil {
-		return x.TokenReference
-	}
-	return nil
-}
-
-func (x *Request) GetIssueToken() *IssueTokenRequest {
-	if x != nil {
-		return x.IssueToken
-	}
-	return nil
-}
-
-func (x *Request) GetRevokeToken() *RevokeTokenRequest {
-	if x != nil {
-		return x.RevokeToken
-	}
-	return nil
-}
-
-func (x *Request) GetListTokens() *ListTokensRequest {
-	if x != nil {
-		return x.ListTokens
-	}
-	return nil
-}
-
-func (x *Request) GetSetPolicy() *SetPolicyRequest {
-	if x != nil {
-		return x.SetPolicy
-	}
-	return nil
-}
-
-func (x *Request) GetGetPolicy() *GetPolicyRequest {
-	if x != nil {
-		return x.GetPolicy
-	}
-	return nil
-}
-
-func (x *Request) GetGetUsage() *GetUsageRequest {
-	if x != nil {
-		return x.GetUsage
-	}
-	return nil
-}
-
-func (x *Request) GetNodeQuery() *NodeQuery {
-	if x != nil {
-		return x.NodeQuery
-	}
-	return nil
-}
-
 // WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
 // before the deduplication window and the commit ID is unknown, the node answers OUTCOME_UNKNOWN with is_expired.
 type WriteAge struct {
@@ -3510,7 +2547,7 @@ type WriteAge struct {
 
 func (x *WriteAge) Reset() {
 	*x = WriteAge{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[42]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +2559,7 @@ func (x *WriteAge) String() string {
 func (*WriteAge) ProtoMessage() {}
 
 func (x *WriteAge) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[42]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +2572,7 @@ func (x *WriteAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAge.ProtoReflect.Descriptor instead.
 func (*WriteAge) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{42}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WriteAge) GetCallMs() uint64 {
@@ -3568,7 +2605,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[43]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +2617,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[43]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +2630,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{43}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -3634,22 +2671,15 @@ type Response struct {
 	WithholdsCredit bool                 `protobuf:"varint,15,opt,name=withholds_credit,json=withholdsCredit,proto3" json:"withholds_credit,omitempty"`
 	WatchPrefix     *WatchPrefixResponse `protobuf:"bytes,12,opt,name=watch_prefix,json=watchPrefix,proto3" json:"watch_prefix,omitempty"`
 	// Pushes with this id follow, until it appears in ended_ids or the client cancels it.
-	IsSubscribed bool                 `protobuf:"varint,13,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
-	ListChanges  *ListChangesResponse `protobuf:"bytes,14,opt,name=list_changes,json=listChanges,proto3" json:"list_changes,omitempty"`
-	IssueToken   *IssueTokenResponse  `protobuf:"bytes,24,opt,name=issue_token,json=issueToken,proto3" json:"issue_token,omitempty"`
-	RevokeToken  *RevokeTokenResponse `protobuf:"bytes,25,opt,name=revoke_token,json=revokeToken,proto3" json:"revoke_token,omitempty"`
-	ListTokens   *ListTokensResponse  `protobuf:"bytes,26,opt,name=list_tokens,json=listTokens,proto3" json:"list_tokens,omitempty"`
-	// For set_policy and get_policy.
-	Policy        *Policy    `protobuf:"bytes,30,opt,name=policy,proto3" json:"policy,omitempty"`
-	Usage         *Usage     `protobuf:"bytes,32,opt,name=usage,proto3" json:"usage,omitempty"`
-	NodeQuery     *NodeQuery `protobuf:"bytes,33,opt,name=node_query,json=nodeQuery,proto3" json:"node_query,omitempty"`
+	IsSubscribed  bool                 `protobuf:"varint,13,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
+	ListChanges   *ListChangesResponse `protobuf:"bytes,14,opt,name=list_changes,json=listChanges,proto3" json:"list_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[44]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +2691,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[44]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +2704,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{44}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3768,48 +2798,6 @@ func (x *Response) GetListChanges() *ListChangesResponse {
 	return nil
 }
 
-func (x *Response) GetIssueToken() *IssueTokenResponse {
-	if x != nil {
-		return x.IssueToken
-	}
-	return nil
-}
-
-func (x *Response) GetRevokeToken() *RevokeTokenResponse {
-	if x != nil {
-		return x.RevokeToken
-	}
-	return nil
-}
-
-func (x *Response) GetListTokens() *ListTokensResponse {
-	if x != nil {
-		return x.ListTokens
-	}
-	return nil
-}
-
-func (x *Response) GetPolicy() *Policy {
-	if x != nil {
-		return x.Policy
-	}
-	return nil
-}
-
-func (x *Response) GetUsage() *Usage {
-	if x != nil {
-		return x.Usage
-	}
-	return nil
-}
-
-func (x *Response) GetNodeQuery() *NodeQuery {
-	if x != nil {
-		return x.NodeQuery
-	}
-	return nil
-}
-
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -3828,7 +2816,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[45]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +2828,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[45]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +2841,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{45}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -3911,16 +2899,14 @@ type Hello struct {
 	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The address from a route that the client has dialed. A node refuses the connection with UNAVAILABLE if its
 	// partition map has this address for another node.
-	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	// The client follows has_routing_keys. For any other, a node forwards the requests that a routing key affects.
-	SupportsRoutingKeys bool `protobuf:"varint,10,opt,name=supports_routing_keys,json=supportsRoutingKeys,proto3" json:"supports_routing_keys,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[46]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +2918,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[46]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +2931,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{46}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Hello) GetToken() string {
@@ -3990,13 +2976,6 @@ func (x *Hello) GetAddress() string {
 	return ""
 }
 
-func (x *Hello) GetSupportsRoutingKeys() bool {
-	if x != nil {
-		return x.SupportsRoutingKeys
-	}
-	return false
-}
-
 type Error struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Code         ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=qcommit.v1.ErrorCode" json:"code,omitempty"`
@@ -4020,7 +2999,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[47]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +3011,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[47]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +3024,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{47}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -4119,7 +3098,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[48]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +3110,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[48]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,11 +3123,10 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{48}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{35}
 }
 
-// Route locates the sessions whose hash is in first_hash to last_hash, inclusive. That is the XXH64 (seed 0) of the ID.
-// With has_routing_keys, the high 14 bits for an ID that starts with "{key}" are instead those of the XXH64 of key.
+// Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive.
 type Route struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
@@ -4162,15 +3140,13 @@ type Route struct {
 	// Only with has_gateways: the partition's other replicas. A client tries them after addresses, and sends them no
 	// watches.
 	FallbackAddresses []string `protobuf:"bytes,6,rep,name=fallback_addresses,json=fallbackAddresses,proto3" json:"fallback_addresses,omitempty"`
-	// The cluster has routing keys, so the hash of every route follows them.
-	HasRoutingKeys bool `protobuf:"varint,7,opt,name=has_routing_keys,json=hasRoutingKeys,proto3" json:"has_routing_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[49]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +3158,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[49]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +3171,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{49}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -4240,13 +3216,6 @@ func (x *Route) GetFallbackAddresses() []string {
 	return nil
 }
 
-func (x *Route) GetHasRoutingKeys() bool {
-	if x != nil {
-		return x.HasRoutingKeys
-	}
-	return false
-}
-
 type Routes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by first_hash.
@@ -4254,17 +3223,15 @@ type Routes struct {
 	// The routes name gateways, which forward requests to the leaders, instead of replicas.
 	HasGateways bool `protobuf:"varint,2,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
 	// A restore creates a cluster with a new cluster_id and the same origin_id.
-	ClusterId uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	OriginId  uint64 `protobuf:"fixed64,4,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
-	// Every node of the cluster obeys Request.token.
-	AcceptsRequestTokens bool `protobuf:"varint,6,opt,name=accepts_request_tokens,json=acceptsRequestTokens,proto3" json:"accepts_request_tokens,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	OriginId      uint64 `protobuf:"fixed64,4,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[50]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +3243,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[50]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +3256,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{50}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -4318,13 +3285,6 @@ func (x *Routes) GetOriginId() uint64 {
 		return x.OriginId
 	}
 	return 0
-}
-
-func (x *Routes) GetAcceptsRequestTokens() bool {
-	if x != nil {
-		return x.AcceptsRequestTokens
-	}
-	return false
 }
 
 var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
@@ -4483,11 +3443,10 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12,\n" +
 	"\x04read\x18\x02 \x01(\v2\x18.qcommit.v1.ReadResponseR\x04read\x12B\n" +
 	"\fwatch_prefix\x18\x03 \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\x12B\n" +
-	"\flist_changes\x18\x04 \x01(\v2\x1f.qcommit.v1.ListChangesResponseR\vlistChanges\"Q\n" +
+	"\flist_changes\x18\x04 \x01(\v2\x1f.qcommit.v1.ListChangesResponseR\vlistChanges\",\n" +
 	"\vStatRequest\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x01 \x01(\tR\tsessionId\x12#\n" +
-	"\rmeasures_size\x18\x02 \x01(\bR\fmeasuresSize\"\xe0\x02\n" +
+	"session_id\x18\x01 \x01(\tR\tsessionId\"\xe0\x02\n" +
 	"\fStatResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -4526,74 +3485,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\fFlushRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\"\x0f\n" +
-	"\rFlushResponse\"\x8d\x01\n" +
-	"\x11IssueTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x12!\n" +
-	"\fretry_secret\x18\x05 \x01(\tR\vretrySecret\"K\n" +
-	"\x12IssueTokenResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1f\n" +
-	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
-	"expiryTime\"\\\n" +
-	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x19\n" +
-	"\btoken_id\x18\x03 \x01(\tR\atokenId\"J\n" +
-	"\x13RevokeTokenResponse\x12\x18\n" +
-	"\arevoked\x18\x01 \x01(\bR\arevoked\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenId\"A\n" +
-	"\x11ListTokensRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"^\n" +
-	"\x12ListTokensResponse\x120\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x18.qcommit.v1.TokenSummaryR\x06tokens\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"o\n" +
-	"\fTokenSummary\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x1f\n" +
-	"\vexpiry_time\x18\x04 \x01(\x03R\n" +
-	"expiryTime\"\x8a\x02\n" +
-	"\x06Policy\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
-	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12\x1b\n" +
-	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x12\n" +
-	"\x04hold\x18\x04 \x01(\bR\x04hold\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\x12)\n" +
-	"\x11max_commits_per_s\x18\x06 \x01(\x04R\x0emaxCommitsPerS\x120\n" +
-	"\tinherited\x18\a \x03(\v2\x12.qcommit.v1.PolicyR\tinherited\x12\x1a\n" +
-	"\brevision\x18\b \x01(\x04R\brevision\"\xf3\x02\n" +
-	"\x10SetPolicyRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12&\n" +
-	"\fretention_ms\x18\x02 \x01(\x04H\x00R\vretentionMs\x88\x01\x01\x12 \n" +
-	"\tread_only\x18\x03 \x01(\bH\x01R\breadOnly\x88\x01\x01\x12\x17\n" +
-	"\x04hold\x18\x04 \x01(\bH\x02R\x04hold\x88\x01\x01\x12 \n" +
-	"\tmax_bytes\x18\x05 \x01(\x04H\x03R\bmaxBytes\x88\x01\x01\x12.\n" +
-	"\x11max_commits_per_s\x18\x06 \x01(\x04H\x04R\x0emaxCommitsPerS\x88\x01\x01\x120\n" +
-	"\x11expected_revision\x18\a \x01(\x04H\x05R\x10expectedRevision\x88\x01\x01B\x0f\n" +
-	"\r_retention_msB\f\n" +
-	"\n" +
-	"_read_onlyB\a\n" +
-	"\x05_holdB\f\n" +
-	"\n" +
-	"_max_bytesB\x14\n" +
-	"\x12_max_commits_per_sB\x14\n" +
-	"\x12_expected_revision\"*\n" +
-	"\x10GetPolicyRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\")\n" +
-	"\x0fGetUsageRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\xa6\x01\n" +
-	"\x05Usage\x12#\n" +
-	"\rsession_count\x18\x01 \x01(\x04R\fsessionCount\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x122\n" +
-	"\x15damaged_session_count\x18\x03 \x01(\x04R\x13damagedSessionCount\x12%\n" +
-	"\x0eoverhead_bytes\x18\x04 \x01(\x04R\roverheadBytes\"3\n" +
-	"\tNodeQuery\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"\xe8\x01\n" +
+	"\rFlushResponse\"\xe8\x01\n" +
 	"\x14ListPartitionRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x16\n" +
@@ -4601,22 +3493,18 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x10after_session_id\x18\x03 \x01(\tR\x0eafterSessionId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
 	"\x12accepts_short_page\x18\x05 \x01(\bR\x10acceptsShortPage\x12+\n" +
-	"\x05order\x18\x06 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xfc\x01\n" +
+	"\x05order\x18\x06 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xd2\x01\n" +
 	"\x15ListPartitionResponse\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.qcommit.v1.SessionSummaryR\bsessions\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1b\n" +
 	"\tlast_hash\x18\x03 \x01(\x06R\blastHash\x12&\n" +
 	"\x0flast_scanned_id\x18\x04 \x01(\tR\rlastScannedId\x12!\n" +
-	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\x12(\n" +
-	"\x10has_routing_keys\x18\x06 \x01(\bR\x0ehasRoutingKeys\"U\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"6\n" +
 	"\x15FlushPartitionRequest\x12\x1d\n" +
 	"\n" +
-	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1d\n" +
-	"\n" +
-	"session_id\x18\x02 \x01(\tR\tsessionId\"_\n" +
+	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\x12(\n" +
-	"\x10has_routing_keys\x18\x02 \x01(\bR\x0ehasRoutingKeys\"\xe6\v\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xfa\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -4639,28 +3527,14 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\tcommit_v3\x18\x10 \x01(\v2\x19.qcommit.v1.CommitRequestR\bcommitV3\x126\n" +
 	"\tdelete_v2\x18\x11 \x01(\v2\x19.qcommit.v1.DeleteRequestR\bdeleteV2\x12A\n" +
 	"\fwatch_prefix\x18\x14 \x01(\v2\x1e.qcommit.v1.WatchPrefixRequestR\vwatchPrefix\x12A\n" +
-	"\flist_changes\x18\x15 \x01(\v2\x1e.qcommit.v1.ListChangesRequestR\vlistChanges\x12\x14\n" +
-	"\x05token\x18\x16 \x01(\tR\x05token\x12'\n" +
-	"\x0ftoken_reference\x18\x17 \x01(\fR\x0etokenReference\x12>\n" +
-	"\vissue_token\x18\x18 \x01(\v2\x1d.qcommit.v1.IssueTokenRequestR\n" +
-	"issueToken\x12A\n" +
-	"\frevoke_token\x18\x19 \x01(\v2\x1e.qcommit.v1.RevokeTokenRequestR\vrevokeToken\x12>\n" +
-	"\vlist_tokens\x18\x1a \x01(\v2\x1d.qcommit.v1.ListTokensRequestR\n" +
-	"listTokens\x12;\n" +
-	"\n" +
-	"set_policy\x18\x1e \x01(\v2\x1c.qcommit.v1.SetPolicyRequestR\tsetPolicy\x12;\n" +
-	"\n" +
-	"get_policy\x18\x1f \x01(\v2\x1c.qcommit.v1.GetPolicyRequestR\tgetPolicy\x128\n" +
-	"\tget_usage\x18  \x01(\v2\x1b.qcommit.v1.GetUsageRequestR\bgetUsage\x124\n" +
-	"\n" +
-	"node_query\x18! \x01(\v2\x15.qcommit.v1.NodeQueryR\tnodeQuery\"H\n" +
+	"\flist_changes\x18\x15 \x01(\v2\x1e.qcommit.v1.ListChangesRequestR\vlistChanges\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
 	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\xae\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x129\n" +
 	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\x12!\n" +
-	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\x8e\b\n" +
+	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xbd\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -4674,16 +3548,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x10withholds_credit\x18\x0f \x01(\bR\x0fwithholdsCredit\x12B\n" +
 	"\fwatch_prefix\x18\f \x01(\v2\x1f.qcommit.v1.WatchPrefixResponseR\vwatchPrefix\x12#\n" +
 	"\ris_subscribed\x18\r \x01(\bR\fisSubscribed\x12B\n" +
-	"\flist_changes\x18\x0e \x01(\v2\x1f.qcommit.v1.ListChangesResponseR\vlistChanges\x12?\n" +
-	"\vissue_token\x18\x18 \x01(\v2\x1e.qcommit.v1.IssueTokenResponseR\n" +
-	"issueToken\x12B\n" +
-	"\frevoke_token\x18\x19 \x01(\v2\x1f.qcommit.v1.RevokeTokenResponseR\vrevokeToken\x12?\n" +
-	"\vlist_tokens\x18\x1a \x01(\v2\x1e.qcommit.v1.ListTokensResponseR\n" +
-	"listTokens\x12*\n" +
-	"\x06policy\x18\x1e \x01(\v2\x12.qcommit.v1.PolicyR\x06policy\x12'\n" +
-	"\x05usage\x18  \x01(\v2\x11.qcommit.v1.UsageR\x05usage\x124\n" +
-	"\n" +
-	"node_query\x18! \x01(\v2\x15.qcommit.v1.NodeQueryR\tnodeQuery\"\xb1\x02\n" +
+	"\flist_changes\x18\x0e \x01(\v2\x1f.qcommit.v1.ListChangesResponseR\vlistChanges\"\xb1\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
@@ -4691,7 +3556,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutes\x12(\n" +
 	"\x06pushes\x18\n" +
 	" \x03(\v2\x10.qcommit.v1.PushR\x06pushes\x12\x1b\n" +
-	"\tended_ids\x18\v \x03(\x04R\bendedIdsJ\x04\b\x02\x10\x03R\freplica_acks\"\xf5\x01\n" +
+	"\tended_ids\x18\v \x03(\x04R\bendedIdsJ\x04\b\x02\x10\x03R\freplica_acks\"\xc1\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
 	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\x12!\n" +
@@ -4700,9 +3565,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"token_name\x18\x04 \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\x122\n" +
-	"\x15supports_routing_keys\x18\n" +
-	" \x01(\bR\x13supportsRoutingKeys\"\xd2\x02\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xd2\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.qcommit.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -4714,7 +3577,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\rrequired_size\x18\a \x01(\rR\frequiredSize\x12+\n" +
 	"\x11expected_sequence\x18\b \x01(\x04R\x10expectedSequence\x12\x1b\n" +
 	"\tis_fenced\x18\t \x01(\bR\bisFenced\"\x12\n" +
-	"\x10GetRoutesRequest\"\x8d\x02\n" +
+	"\x10GetRoutesRequest\"\xe3\x01\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -4722,18 +3585,16 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12*\n" +
 	"\x11is_sender_leading\x18\x05 \x01(\bR\x0fisSenderLeading\x12-\n" +
-	"\x12fallback_addresses\x18\x06 \x03(\tR\x11fallbackAddresses\x12(\n" +
-	"\x10has_routing_keys\x18\a \x01(\bR\x0ehasRoutingKeys\"\xc8\x01\n" +
+	"\x12fallback_addresses\x18\x06 \x03(\tR\x11fallbackAddresses\"\x92\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes\x12!\n" +
 	"\fhas_gateways\x18\x02 \x01(\bR\vhasGateways\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1b\n" +
-	"\torigin_id\x18\x04 \x01(\x06R\boriginId\x124\n" +
-	"\x16accepts_request_tokens\x18\x06 \x01(\bR\x14acceptsRequestTokens*>\n" +
+	"\torigin_id\x18\x04 \x01(\x06R\boriginId*>\n" +
 	"\tListOrder\x12\x1a\n" +
 	"\x16LIST_ORDER_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11LIST_ORDER_RECENT\x10\x01*\xc5\x04\n" +
+	"\x11LIST_ORDER_RECENT\x10\x01*\xa6\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -4753,8 +3614,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x17ERROR_CODE_OUT_OF_ORDER\x10\x0e\x12\x1c\n" +
 	"\x18ERROR_CODE_WRITER_FENCED\x10\x0f\x12\x1d\n" +
 	"\x19ERROR_CODE_SESSION_CLOSED\x10\x10\x12\x1b\n" +
-	"\x17ERROR_CODE_SEQUENCE_GAP\x10\x11\x12\x1d\n" +
-	"\x19ERROR_CODE_QUOTA_EXCEEDED\x10\x122\xf4\a\n" +
+	"\x17ERROR_CODE_SEQUENCE_GAP\x10\x112\xd0\x04\n" +
 	"\bSessions\x12A\n" +
 	"\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x010\x01\x12?\n" +
 	"\x06Commit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n" +
@@ -4763,15 +3623,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04Read\x12\x17.qcommit.v1.ReadRequest\x1a\x18.qcommit.v1.ReadResponse\x129\n" +
 	"\x04Stat\x12\x17.qcommit.v1.StatRequest\x1a\x18.qcommit.v1.StatResponse\x129\n" +
 	"\x04List\x12\x17.qcommit.v1.ListRequest\x1a\x18.qcommit.v1.ListResponse\x12<\n" +
-	"\x05Flush\x12\x18.qcommit.v1.FlushRequest\x1a\x19.qcommit.v1.FlushResponse\x12K\n" +
-	"\n" +
-	"IssueToken\x12\x1d.qcommit.v1.IssueTokenRequest\x1a\x1e.qcommit.v1.IssueTokenResponse\x12N\n" +
-	"\vRevokeToken\x12\x1e.qcommit.v1.RevokeTokenRequest\x1a\x1f.qcommit.v1.RevokeTokenResponse\x12K\n" +
-	"\n" +
-	"ListTokens\x12\x1d.qcommit.v1.ListTokensRequest\x1a\x1e.qcommit.v1.ListTokensResponse\x12=\n" +
-	"\tSetPolicy\x12\x1c.qcommit.v1.SetPolicyRequest\x1a\x12.qcommit.v1.Policy\x12=\n" +
-	"\tGetPolicy\x12\x1c.qcommit.v1.GetPolicyRequest\x1a\x12.qcommit.v1.Policy\x12:\n" +
-	"\bGetUsage\x12\x1b.qcommit.v1.GetUsageRequest\x1a\x11.qcommit.v1.Usage\x12=\n" +
+	"\x05Flush\x12\x18.qcommit.v1.FlushRequest\x1a\x19.qcommit.v1.FlushResponse\x12=\n" +
 	"\tGetRoutes\x12\x1c.qcommit.v1.GetRoutesRequest\x1a\x12.qcommit.v1.RoutesB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3"
 
 var (
@@ -4787,7 +3639,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ListOrder)(0),                 // 0: qcommit.v1.ListOrder
 	(ErrorCode)(0),                 // 1: qcommit.v1.ErrorCode
@@ -4815,33 +3667,20 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*ListResponse)(nil),           // 23: qcommit.v1.ListResponse
 	(*FlushRequest)(nil),           // 24: qcommit.v1.FlushRequest
 	(*FlushResponse)(nil),          // 25: qcommit.v1.FlushResponse
-	(*IssueTokenRequest)(nil),      // 26: qcommit.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 27: qcommit.v1.IssueTokenResponse
-	(*RevokeTokenRequest)(nil),     // 28: qcommit.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 29: qcommit.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),      // 30: qcommit.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 31: qcommit.v1.ListTokensResponse
-	(*TokenSummary)(nil),           // 32: qcommit.v1.TokenSummary
-	(*Policy)(nil),                 // 33: qcommit.v1.Policy
-	(*SetPolicyRequest)(nil),       // 34: qcommit.v1.SetPolicyRequest
-	(*GetPolicyRequest)(nil),       // 35: qcommit.v1.GetPolicyRequest
-	(*GetUsageRequest)(nil),        // 36: qcommit.v1.GetUsageRequest
-	(*Usage)(nil),                  // 37: qcommit.v1.Usage
-	(*NodeQuery)(nil),              // 38: qcommit.v1.NodeQuery
-	(*ListPartitionRequest)(nil),   // 39: qcommit.v1.ListPartitionRequest
-	(*ListPartitionResponse)(nil),  // 40: qcommit.v1.ListPartitionResponse
-	(*FlushPartitionRequest)(nil),  // 41: qcommit.v1.FlushPartitionRequest
-	(*FlushPartitionResponse)(nil), // 42: qcommit.v1.FlushPartitionResponse
-	(*Request)(nil),                // 43: qcommit.v1.Request
-	(*WriteAge)(nil),               // 44: qcommit.v1.WriteAge
-	(*RequestBatch)(nil),           // 45: qcommit.v1.RequestBatch
-	(*Response)(nil),               // 46: qcommit.v1.Response
-	(*ResponseBatch)(nil),          // 47: qcommit.v1.ResponseBatch
-	(*Hello)(nil),                  // 48: qcommit.v1.Hello
-	(*Error)(nil),                  // 49: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 50: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 51: qcommit.v1.Route
-	(*Routes)(nil),                 // 52: qcommit.v1.Routes
+	(*ListPartitionRequest)(nil),   // 26: qcommit.v1.ListPartitionRequest
+	(*ListPartitionResponse)(nil),  // 27: qcommit.v1.ListPartitionResponse
+	(*FlushPartitionRequest)(nil),  // 28: qcommit.v1.FlushPartitionRequest
+	(*FlushPartitionResponse)(nil), // 29: qcommit.v1.FlushPartitionResponse
+	(*Request)(nil),                // 30: qcommit.v1.Request
+	(*WriteAge)(nil),               // 31: qcommit.v1.WriteAge
+	(*RequestBatch)(nil),           // 32: qcommit.v1.RequestBatch
+	(*Response)(nil),               // 33: qcommit.v1.Response
+	(*ResponseBatch)(nil),          // 34: qcommit.v1.ResponseBatch
+	(*Hello)(nil),                  // 35: qcommit.v1.Hello
+	(*Error)(nil),                  // 36: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 37: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 38: qcommit.v1.Route
+	(*Routes)(nil),                 // 39: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	14, // 0: qcommit.v1.WatchPrefixResponse.changes:type_name -> qcommit.v1.SessionChange
@@ -4853,93 +3692,66 @@ var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	17, // 6: qcommit.v1.Push.list_changes:type_name -> qcommit.v1.ListChangesResponse
 	0,  // 7: qcommit.v1.ListRequest.order:type_name -> qcommit.v1.ListOrder
 	22, // 8: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	32, // 9: qcommit.v1.ListTokensResponse.tokens:type_name -> qcommit.v1.TokenSummary
-	33, // 10: qcommit.v1.Policy.inherited:type_name -> qcommit.v1.Policy
-	0,  // 11: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
-	22, // 12: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	2,  // 13: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
-	4,  // 14: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
-	10, // 15: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
-	19, // 16: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
-	39, // 17: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
-	41, // 18: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
-	44, // 19: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
-	2,  // 20: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
-	10, // 21: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
-	39, // 22: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
-	6,  // 23: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
-	2,  // 24: qcommit.v1.Request.commit_v3:type_name -> qcommit.v1.CommitRequest
-	4,  // 25: qcommit.v1.Request.delete_v2:type_name -> qcommit.v1.DeleteRequest
-	12, // 26: qcommit.v1.Request.watch_prefix:type_name -> qcommit.v1.WatchPrefixRequest
-	15, // 27: qcommit.v1.Request.list_changes:type_name -> qcommit.v1.ListChangesRequest
-	26, // 28: qcommit.v1.Request.issue_token:type_name -> qcommit.v1.IssueTokenRequest
-	28, // 29: qcommit.v1.Request.revoke_token:type_name -> qcommit.v1.RevokeTokenRequest
-	30, // 30: qcommit.v1.Request.list_tokens:type_name -> qcommit.v1.ListTokensRequest
-	34, // 31: qcommit.v1.Request.set_policy:type_name -> qcommit.v1.SetPolicyRequest
-	35, // 32: qcommit.v1.Request.get_policy:type_name -> qcommit.v1.GetPolicyRequest
-	36, // 33: qcommit.v1.Request.get_usage:type_name -> qcommit.v1.GetUsageRequest
-	38, // 34: qcommit.v1.Request.node_query:type_name -> qcommit.v1.NodeQuery
-	43, // 35: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	52, // 36: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
-	3,  // 37: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	5,  // 38: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	11, // 39: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	20, // 40: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	40, // 41: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	42, // 42: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	49, // 43: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	7,  // 44: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
-	13, // 45: qcommit.v1.Response.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
-	17, // 46: qcommit.v1.Response.list_changes:type_name -> qcommit.v1.ListChangesResponse
-	27, // 47: qcommit.v1.Response.issue_token:type_name -> qcommit.v1.IssueTokenResponse
-	29, // 48: qcommit.v1.Response.revoke_token:type_name -> qcommit.v1.RevokeTokenResponse
-	31, // 49: qcommit.v1.Response.list_tokens:type_name -> qcommit.v1.ListTokensResponse
-	33, // 50: qcommit.v1.Response.policy:type_name -> qcommit.v1.Policy
-	37, // 51: qcommit.v1.Response.usage:type_name -> qcommit.v1.Usage
-	38, // 52: qcommit.v1.Response.node_query:type_name -> qcommit.v1.NodeQuery
-	46, // 53: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	49, // 54: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	52, // 55: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	51, // 56: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	18, // 57: qcommit.v1.ResponseBatch.pushes:type_name -> qcommit.v1.Push
-	1,  // 58: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	51, // 59: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	51, // 60: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	45, // 61: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	2,  // 62: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	4,  // 63: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	6,  // 64: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
-	10, // 65: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	19, // 66: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	21, // 67: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	24, // 68: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	26, // 69: qcommit.v1.Sessions.IssueToken:input_type -> qcommit.v1.IssueTokenRequest
-	28, // 70: qcommit.v1.Sessions.RevokeToken:input_type -> qcommit.v1.RevokeTokenRequest
-	30, // 71: qcommit.v1.Sessions.ListTokens:input_type -> qcommit.v1.ListTokensRequest
-	34, // 72: qcommit.v1.Sessions.SetPolicy:input_type -> qcommit.v1.SetPolicyRequest
-	35, // 73: qcommit.v1.Sessions.GetPolicy:input_type -> qcommit.v1.GetPolicyRequest
-	36, // 74: qcommit.v1.Sessions.GetUsage:input_type -> qcommit.v1.GetUsageRequest
-	50, // 75: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	47, // 76: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	3,  // 77: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	5,  // 78: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	7,  // 79: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
-	11, // 80: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	20, // 81: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	23, // 82: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	25, // 83: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	27, // 84: qcommit.v1.Sessions.IssueToken:output_type -> qcommit.v1.IssueTokenResponse
-	29, // 85: qcommit.v1.Sessions.RevokeToken:output_type -> qcommit.v1.RevokeTokenResponse
-	31, // 86: qcommit.v1.Sessions.ListTokens:output_type -> qcommit.v1.ListTokensResponse
-	33, // 87: qcommit.v1.Sessions.SetPolicy:output_type -> qcommit.v1.Policy
-	33, // 88: qcommit.v1.Sessions.GetPolicy:output_type -> qcommit.v1.Policy
-	37, // 89: qcommit.v1.Sessions.GetUsage:output_type -> qcommit.v1.Usage
-	52, // 90: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	76, // [76:91] is the sub-list for method output_type
-	61, // [61:76] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	0,  // 9: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
+	22, // 10: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	2,  // 11: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
+	4,  // 12: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
+	10, // 13: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
+	19, // 14: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
+	26, // 15: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
+	28, // 16: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
+	31, // 17: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
+	2,  // 18: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
+	10, // 19: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
+	26, // 20: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
+	6,  // 21: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
+	2,  // 22: qcommit.v1.Request.commit_v3:type_name -> qcommit.v1.CommitRequest
+	4,  // 23: qcommit.v1.Request.delete_v2:type_name -> qcommit.v1.DeleteRequest
+	12, // 24: qcommit.v1.Request.watch_prefix:type_name -> qcommit.v1.WatchPrefixRequest
+	15, // 25: qcommit.v1.Request.list_changes:type_name -> qcommit.v1.ListChangesRequest
+	30, // 26: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	39, // 27: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	3,  // 28: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	5,  // 29: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	11, // 30: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	20, // 31: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	27, // 32: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	29, // 33: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	36, // 34: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	7,  // 35: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
+	13, // 36: qcommit.v1.Response.watch_prefix:type_name -> qcommit.v1.WatchPrefixResponse
+	17, // 37: qcommit.v1.Response.list_changes:type_name -> qcommit.v1.ListChangesResponse
+	33, // 38: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	36, // 39: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	39, // 40: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	38, // 41: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	18, // 42: qcommit.v1.ResponseBatch.pushes:type_name -> qcommit.v1.Push
+	1,  // 43: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	38, // 44: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	38, // 45: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	32, // 46: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	2,  // 47: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	4,  // 48: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	6,  // 49: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
+	10, // 50: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	19, // 51: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	21, // 52: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	24, // 53: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	37, // 54: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	34, // 55: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	3,  // 56: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	5,  // 57: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	7,  // 58: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
+	11, // 59: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	20, // 60: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	23, // 61: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	25, // 62: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	39, // 63: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	55, // [55:64] is the sub-list for method output_type
+	46, // [46:55] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -4952,14 +3764,13 @@ func file_qcommit_v1_sessions_proto_init() {
 	file_qcommit_v1_sessions_proto_msgTypes[8].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[9].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[18].OneofWrappers = []any{}
-	file_qcommit_v1_sessions_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

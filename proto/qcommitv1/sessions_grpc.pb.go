@@ -29,12 +29,6 @@ const (
 	Sessions_Stat_FullMethodName         = "/qcommit.v1.Sessions/Stat"
 	Sessions_List_FullMethodName         = "/qcommit.v1.Sessions/List"
 	Sessions_Flush_FullMethodName        = "/qcommit.v1.Sessions/Flush"
-	Sessions_IssueToken_FullMethodName   = "/qcommit.v1.Sessions/IssueToken"
-	Sessions_RevokeToken_FullMethodName  = "/qcommit.v1.Sessions/RevokeToken"
-	Sessions_ListTokens_FullMethodName   = "/qcommit.v1.Sessions/ListTokens"
-	Sessions_SetPolicy_FullMethodName    = "/qcommit.v1.Sessions/SetPolicy"
-	Sessions_GetPolicy_FullMethodName    = "/qcommit.v1.Sessions/GetPolicy"
-	Sessions_GetUsage_FullMethodName     = "/qcommit.v1.Sessions/GetUsage"
 	Sessions_GetRoutes_FullMethodName    = "/qcommit.v1.Sessions/GetRoutes"
 )
 
@@ -55,14 +49,6 @@ type SessionsClient interface {
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	Flush(ctx context.Context, in *FlushRequest, opts ...grpc.CallOption) (*FlushResponse, error)
-	// These need the role admin. docs/security.md has the rules.
-	IssueToken(ctx context.Context, in *IssueTokenRequest, opts ...grpc.CallOption) (*IssueTokenResponse, error)
-	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
-	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
-	// docs/tenants.md defines these three.
-	SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*Policy, error)
-	GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*Policy, error)
-	GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*Usage, error)
 	// GetRoutes returns the node's copy of the partition map. It is a hint and may be stale.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error)
 }
@@ -158,66 +144,6 @@ func (c *sessionsClient) Flush(ctx context.Context, in *FlushRequest, opts ...gr
 	return out, nil
 }
 
-func (c *sessionsClient) IssueToken(ctx context.Context, in *IssueTokenRequest, opts ...grpc.CallOption) (*IssueTokenResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(IssueTokenResponse)
-	err := c.cc.Invoke(ctx, Sessions_IssueToken_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *sessionsClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RevokeTokenResponse)
-	err := c.cc.Invoke(ctx, Sessions_RevokeToken_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *sessionsClient) ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ListTokensResponse)
-	err := c.cc.Invoke(ctx, Sessions_ListTokens_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *sessionsClient) SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*Policy, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Policy)
-	err := c.cc.Invoke(ctx, Sessions_SetPolicy_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *sessionsClient) GetPolicy(ctx context.Context, in *GetPolicyRequest, opts ...grpc.CallOption) (*Policy, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Policy)
-	err := c.cc.Invoke(ctx, Sessions_GetPolicy_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *sessionsClient) GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*Usage, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Usage)
-	err := c.cc.Invoke(ctx, Sessions_GetUsage_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *sessionsClient) GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Routes)
@@ -245,14 +171,6 @@ type SessionsServer interface {
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	Flush(context.Context, *FlushRequest) (*FlushResponse, error)
-	// These need the role admin. docs/security.md has the rules.
-	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
-	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
-	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
-	// docs/tenants.md defines these three.
-	SetPolicy(context.Context, *SetPolicyRequest) (*Policy, error)
-	GetPolicy(context.Context, *GetPolicyRequest) (*Policy, error)
-	GetUsage(context.Context, *GetUsageRequest) (*Usage, error)
 	// GetRoutes returns the node's copy of the partition map. It is a hint and may be stale.
 	GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error)
 	mustEmbedUnimplementedSessionsServer()
@@ -288,24 +206,6 @@ func (UnimplementedSessionsServer) List(context.Context, *ListRequest) (*ListRes
 }
 func (UnimplementedSessionsServer) Flush(context.Context, *FlushRequest) (*FlushResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Flush not implemented")
-}
-func (UnimplementedSessionsServer) IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method IssueToken not implemented")
-}
-func (UnimplementedSessionsServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
-}
-func (UnimplementedSessionsServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
-}
-func (UnimplementedSessionsServer) SetPolicy(context.Context, *SetPolicyRequest) (*Policy, error) {
-	return nil, status.Error(codes.Unimplemented, "method SetPolicy not implemented")
-}
-func (UnimplementedSessionsServer) GetPolicy(context.Context, *GetPolicyRequest) (*Policy, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetPolicy not implemented")
-}
-func (UnimplementedSessionsServer) GetUsage(context.Context, *GetUsageRequest) (*Usage, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
 }
 func (UnimplementedSessionsServer) GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
@@ -464,114 +364,6 @@ func _Sessions_Flush_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Sessions_IssueToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(IssueTokenRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SessionsServer).IssueToken(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Sessions_IssueToken_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SessionsServer).IssueToken(ctx, req.(*IssueTokenRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Sessions_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RevokeTokenRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SessionsServer).RevokeToken(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Sessions_RevokeToken_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SessionsServer).RevokeToken(ctx, req.(*RevokeTokenRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Sessions_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ListTokensRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SessionsServer).ListTokens(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Sessions_ListTokens_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SessionsServer).ListTokens(ctx, req.(*ListTokensRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Sessions_SetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SetPolicyRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SessionsServer).SetPolicy(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Sessions_SetPolicy_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SessionsServer).SetPolicy(ctx, req.(*SetPolicyRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Sessions_GetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetPolicyRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SessionsServer).GetPolicy(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Sessions_GetPolicy_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SessionsServer).GetPolicy(ctx, req.(*GetPolicyRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Sessions_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetUsageRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SessionsServer).GetUsage(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Sessions_GetUsage_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SessionsServer).GetUsage(ctx, req.(*GetUsageRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Sessions_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRoutesRequest)
 	if err := dec(in); err != nil {
@@ -624,30 +416,6 @@ var Sessions_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Flush",
 			Handler:    _Sessions_Flush_Handler,
-		},
-		{
-			MethodName: "IssueToken",
-			Handler:    _Sessions_IssueToken_Handler,
-		},
-		{
-			MethodName: "RevokeToken",
-			Handler:    _Sessions_RevokeToken_Handler,
-		},
-		{
-			MethodName: "ListTokens",
-			Handler:    _Sessions_ListTokens_Handler,
-		},
-		{
-			MethodName: "SetPolicy",
-			Handler:    _Sessions_SetPolicy_Handler,
-		},
-		{
-			MethodName: "GetPolicy",
-			Handler:    _Sessions_GetPolicy_Handler,
-		},
-		{
-			MethodName: "GetUsage",
-			Handler:    _Sessions_GetUsage_Handler,
 		},
 		{
 			MethodName: "GetRoutes",

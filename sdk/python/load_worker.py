@@ -19,8 +19,6 @@ MESSAGE_COUNT = 5
 MESSAGE_SIZE = 310
 TAIL_COUNT = 20
 READS_PER_COMMIT = 0.2
-# A sleep ends about 0.2 ms late, so the event loop polls for this time before each request.
-POLL_SECONDS = 0.0003
 
 
 @dataclass
@@ -92,9 +90,7 @@ async def generate_load() -> None:
         # A worker that starts late skips the missed part of the warmup.
         scheduled_time = min(0.0, max(-JOB["warmup_s"], get_offset()))
         while scheduled_time < JOB["duration_s"]:
-            await asyncio.sleep(scheduled_time - get_offset() - POLL_SECONDS)
-            while get_offset() < scheduled_time:  # noqa: ASYNC110 (no event marks a precise time)
-                await asyncio.sleep(0)
+            await asyncio.sleep(scheduled_time - get_offset())
             tasks.create_task(run_request(client, random.choice(sessions), scheduled_time))
             scheduled_time += random.expovariate(JOB["rate"] * (1 + READS_PER_COMMIT))
 

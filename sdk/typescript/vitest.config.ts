@@ -1,7 +1,7 @@
 import { defineConfig } from "vitest/config";
 
 /** The tests of these files run over both transports. */
-const bothTransportFiles = ["client", "delete-prefix", "metadata", "policies", "subscriptions", "watch", "writer"];
+const bothTransportFiles = ["client", "delete-prefix", "metadata", "subscriptions", "watch", "writer"];
 
 export default defineConfig({
   test: {

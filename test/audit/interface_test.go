@@ -62,18 +62,12 @@ func checkOperations(t *testing.T, c *cluster) {
 	c.requireResponse(t, "read", session+`,"encoding":"base64","last_count":2,"limit":1}`, 200,
 		`{"messages":[""],"first_index":2,"next_index":3*"has_more":true*`)
 	c.requireResponse(t, "flush", session+`}`, 200, `{}`)
-	// If another test has flushed the trimmed message before its trim, only a later stat has the size.
-	waitUntil(t, time.Minute, func() error {
-		stat := c.requireResponse(t, "stat", session+`}`, 200,
-			`{"version":*,"first_index":1,"next_index":4,"update_time":"*Z","flushed":true*}`)
-		if !strings.Contains(stat, "size_bytes") {
-			return fmt.Errorf("stat is %s, expected size_bytes", stat)
-		}
-		if !strings.HasSuffix(stat, `"flushed":true,"size_bytes":10}`+"\n") {
-			t.Errorf("stat is %s, expected 10 bytes", stat)
-		}
-		return nil
-	})
+	stat := c.requireResponse(t, "stat", session+`}`, 200,
+		`{"version":*,"first_index":1,"next_index":4,"update_time":"*Z","flushed":true*}`)
+	// The size is unknown if another test has flushed the trimmed message before its trim.
+	if _, size, _ := strings.Cut(stat, `"flushed":true`); size != "}\n" && size != `,"size_bytes":10}`+"\n" {
+		t.Errorf("stat is %s, expected 10 bytes or no size", stat)
+	}
 	output, err := c.runCommand("export", "--store", c.Store.URL, "--prefix", "a/")
 	const expectedExport = session +
 		`,"version":*,"first_index":1,"commit_time":"*Z","encoding":"json","messages":["\u00e9<"]}` + "\n" +

@@ -17,7 +17,7 @@ var (
 	linkPattern      = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	headingPattern   = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	nonAnchorPattern = regexp.MustCompile(`[^\pL\pN_ -]`)
-	pagePathPattern  = regexp.MustCompile(`\b(?:docs|journal|journal/bugs)/[\w-]+\.md(?:#[\w-]+)?`)
+	pagePathPattern  = regexp.MustCompile(`\b(?:docs|journal)/[\w-]+\.md(?:#[\w-]+)?`)
 )
 
 // listFiles returns the source files with one of the extensions, without hidden directories and dependencies.

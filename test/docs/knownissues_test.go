@@ -1,22 +1,21 @@
 package docs
 
 import (
-	"fmt"
 	"io/fs"
 	"regexp"
 	"strings"
 	"testing"
 )
 
-func TestEveryKnownIssueHasAScriptAndIsCounted(t *testing.T) {
-	rowPattern := regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)` \\|")
-	rows := rowPattern.FindAllStringSubmatch(readFile(t, "docs/known-issues.md"), -1)
-	for _, row := range rows {
+func TestEveryKnownIssueHasAScript(t *testing.T) {
+	_, section, hasSection := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
+	if !hasSection {
+		t.Fatal("README.md has no known issues")
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, row := range regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)` \\|").FindAllStringSubmatch(section, -1) {
 		if paths, err := fs.Glob(repository, "test/knownbugs/"+row[1]+".*"); len(paths) == 0 {
 			t.Errorf("the known issue %s has no script; error: %v", row[1], err)
 		}
-	}
-	if link := fmt.Sprintf("[%d known issues]", len(rows)); !strings.Contains(readFile(t, "README.md"), link) {
-		t.Errorf("README.md lacks the link %s", link)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -40,7 +41,7 @@ func TestClusterStartsFromABackupThatLacksAnIndexFile(t *testing.T) {
 	lostID, _, _ := format.ParseObjectKey(lostKey)
 	restoredCount := 0
 	for index := range sessionCount {
-		if id := fmt.Sprint(index); !lostID.Range.MayContainID(id) {
+		if id := fmt.Sprint(index); !lostID.Range.ContainsSession(keyspace.HashSessionID(id)) {
 			restored.requireMessages(id, "a")
 			restoredCount++
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/frontend/prefixdelete"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
@@ -145,7 +144,3 @@ func (f *fixture) fetchClusterID() uint64 {
 	_, routes := f.dialNode(f.Nodes[0].GRPCAddress)
 	return routes.ClusterId
 }
-
-func (fastClockCluster) GetScheme() keyspace.Scheme { return keyspace.Keyed }
-
-func (delayedCluster) GetScheme() keyspace.Scheme { return keyspace.Keyed }

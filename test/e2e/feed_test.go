@@ -92,7 +92,7 @@ func (f *fixture) hasManifest(isSelected func(*format.Manifest) bool) bool {
 func (f *fixture) waitForDroppedTombstone(sessionID string) {
 	f.flushAll()
 	hasTombstone := func(manifest *format.Manifest) bool {
-		return keyspace.GetSessionRange(manifest).ContainsID(sessionID) &&
+		return keyspace.GetRange(manifest).ContainsSession(keyspace.HashSessionID(sessionID)) &&
 			slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return run.OldestRemovalTime != 0 })
 	}
 	waitUntil(f.ctx, f.t, func() error {

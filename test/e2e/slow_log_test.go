@@ -49,10 +49,8 @@ func TestSlowLogAttributesASlowSyncToItsStage(t *testing.T) {
 			total := stages["validation"] + stages["proposal"] + stages["replication"] + stages["apply"] +
 				stages["completion"]
 			ownSync, isSynced := stages["own_sync"]
-			// The stage apply starts with the event loop's iteration, which can begin before the sync has ended.
-			untilApplied := stages["replication"] + stages["apply"]
-			if total != record.Execution || untilApplied < syncDelay ||
-				isSynced && (ownSync < syncDelay || ownSync > untilApplied) {
+			if total != record.Execution || stages["replication"] < syncDelay ||
+				isSynced && (ownSync < syncDelay || ownSync > stages["replication"]) {
 				t.Fatalf("record is %+v; expected stages that add up, and syncs of at least %v", record, syncDelay)
 			}
 			for name, duration := range stages {
@@ -60,10 +58,10 @@ func TestSlowLogAttributesASlowSyncToItsStage(t *testing.T) {
 					t.Fatalf("stage %s takes %v", name, duration)
 				}
 			}
-			hasOwnSync = hasOwnSync || isSynced && ownSync <= stages["replication"]+syncDelay/10
+			hasOwnSync = hasOwnSync || isSynced
 		}
 		if !hasOwnSync {
-			return errors.New("no record has the leader's own sync within its replication")
+			return errors.New("no record has the leader's own sync")
 		}
 		return nil
 	})

@@ -104,10 +104,6 @@ func TestRollingUpgrade(t *testing.T) {
 	for index, node := range f.Nodes {
 		requireNoError(t, f.checkOutput("exit status 1", "upgrade", "finalize"))
 		restartNode(node, executable)
-		waitUntil(f.ctx, t, func() error { // An upgraded node also judges those of the old release.
-			next := f.Nodes[(index+1)%len(f.Nodes)].GRPCAddress
-			return f.checkOutput("can be stopped", "status", "--endpoints", node.GRPCAddress, "--safe-to-stop", next)
-		})
 		f.runCommand("split", "--endpoints", node.GRPCAddress, fmt.Sprintf("%x000000000000000", 5*index+1))
 	}
 	f.waitForEncryptedData()
@@ -140,16 +136,6 @@ func TestRollingUpgrade(t *testing.T) {
 	selectBinary(executable)
 	requireNoError(t, refused.Start(), refused.WaitUntilReady(f.ctx))
 	load.waitForCommits()
-
-	// With an empty disk the old binary starts, so the other nodes must refuse it.
-	selectBinary(oldBinary)
-	requireNoError(t, refused.Stop(), refused.RemoveData(), refused.Start())
-	waitUntil(f.ctx, t, func() error {
-		return f.checkOutput("PROBLEM node_outdated", "status", "--endpoints", f.Nodes[1].GRPCAddress)
-	})
-	f.waitUntilUnready(refused, "")
-	load.waitForCommits()
-	restartNode(refused, executable)
 	finishOldClients()
 	finishLargeCommits()
 	load.finishAndVerify()

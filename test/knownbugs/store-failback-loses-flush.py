@@ -5,7 +5,7 @@ import itertools
 import time
 import types
 
-from qcommit._keyspace import hash_session_id
+from qcommit._call import hash_session_id
 
 from harness.cluster import Cluster, call_node
 from harness.store import Store, StoreProxy

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"node/peers"},
 	{"router"},
 	{"replication", "storage", "security", "client"},
-	{"session", "shard", "tenancy"},
+	{"session", "shard"},
 	{"partition", "frontend", "transfer", "devtools", "node/rollback"},
 	{"controller"},
 	{"node"},

@@ -15,7 +15,6 @@ var otherHashUsers = []string{
 	"payload.go", "frames.go", "prepare.go", "sessionfields.go", // digests of content
 	"gateways.go", "watcher.go", "transfer.go", // addresses and object keys
 	"bootclock.go", "marker.go", "manifesttimes.go", // identifiers
-	"segment.go", // the keys of the tenant table
 }
 
 func TestOnlyKeyspaceComputesSessionHashes(t *testing.T) {
@@ -30,9 +29,8 @@ func TestOnlyKeyspaceComputesSessionHashes(t *testing.T) {
 			}
 			fileCount++
 			source, err := fs.ReadFile(root, name)
-			if strings.Contains(string(source), "keyspace.SessionHash(") ||
-				strings.Contains(string(source), "keyspace.RoutingHash(") {
-				t.Errorf("%s converts a value to a hash of package keyspace; compute it from the session ID", name)
+			if strings.Contains(string(source), "keyspace.SessionHash(") {
+				t.Errorf("%s converts a value to keyspace.SessionHash; call keyspace.HashSessionID", name)
 			}
 			if strings.Contains(string(source), "/xxhash") && !slices.Contains(otherHashUsers, path.Base(name)) {
 				t.Errorf("%s imports xxhash; call keyspace.HashSessionID for a session ID, "+

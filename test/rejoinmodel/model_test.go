@@ -22,30 +22,6 @@ var (
 // moves has each role for B, whose disk is rolled back, and for A, the first leader.
 var moves = []move{{nodeD, nodeA}, {nodeD, nodeB}, {nodeD, nodeC}, {nodeB, nodeA}, {nodeB, nodeC}}
 
-// laterMembershipModel starts where B has led the whole move, and has committed a third entry with D alone. No other
-// node has applied a membership, so after B's rollback only the log of the pending voter D has that entry.
-var laterMembershipModel = model{
-	bounds: bounds{3, 3, 0, 0, 0}, move: moves[0], forgetsPositions: true,
-	initialSteps: trace{
-		"B is backed up",
-		"B campaigns",
-		"deliver and answer vote request B->A (term 2, log [])",
-		"B proposes an entry",
-		"B syncs its log",
-		"deliver append B->A (term 2, log [2])",
-		"B applies a membership",
-		"B proposes an entry",
-		"B syncs its log",
-		"deliver append B->A (term 2, log [2 2])",
-		"deliver append B->D (term 2, log [2 2])",
-		"B applies a membership",
-		"B proposes an entry",
-		"B syncs its log",
-		"deliver append B->D (term 2, log [2 2 2])",
-		"B restarts from the backup",
-	},
-}
-
 func (r result) String() string {
 	var description strings.Builder
 	fmt.Fprintf(&description, "%v in %d states", r.violation, r.stateCount)
@@ -84,7 +60,7 @@ func TestProtocolIsSafe(t *testing.T) {
 		models = append(models, listLongModels()...)
 	}
 	for _, m := range models {
-		t.Run(fmt.Sprintf("%.80s", fmt.Sprint(m)), func(t *testing.T) {
+		t.Run(fmt.Sprint(m), func(t *testing.T) {
 			t.Parallel()
 			requireViolation(t, m.search(noViolation), noViolation)
 		})
@@ -106,7 +82,7 @@ func listLongModels() (models []model) {
 		models = append(models, model{bounds: bounds{1, 2, 0, 0, 0}, move: change})
 		models = append(models, model{bounds: bounds{1, 1, 1, 0, 0}, move: change})
 	}
-	return append(models, model{bounds: exclusionBounds, excludedNodes: allNodes}, laterMembershipModel)
+	return append(models, model{bounds: exclusionBounds, excludedNodes: allNodes})
 }
 
 func TestRandomPathsAreSafe(t *testing.T) {
@@ -170,7 +146,6 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 			model{bounds: bounds{1, 3, 0, 0, 0}, move: moves[4]}, uncheckedSplit,
 		},
 		{"pending log", rulePendingLog, model{bounds: bounds{1, 1, 2, 0, 0}, move: moves[0]}, noElectableNode},
-		{"later membership", ruleLaterMembership, laterMembershipModel, lostEntry},
 		{"evidence", ruleEvidence, model{bounds: minimalBounds}, lostEntry},
 		{"log with record", ruleLogWithRecord, newExclusionModel(nodeB, bounds{1, 1, 0, 0, 2}), uncheckedSplit},
 		{"drop messages", ruleDropMessages, newExclusionModel(nodeA, exclusionBounds), lostEntry},

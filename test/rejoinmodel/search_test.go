@@ -20,8 +20,6 @@ type model struct {
 	provingNodes nodeSet
 	// excludedNodes are those that the others may exclude.
 	excludedNodes nodeSet
-	// initialSteps precede the search, for states that are too deep to reach otherwise.
-	initialSteps trace
 	move
 	bounds
 }
@@ -50,26 +48,6 @@ func (s step) String() string {
 		return fmt.Sprintf("%s %v, delay the response", s.action, s.message)
 	}
 	return fmt.Sprintf("%s %v", s.action, s.message)
-}
-
-// trace lists steps in the format of step.String.
-type trace []string
-
-// newStartState returns the state after initialSteps. It panics if one of them is not enabled.
-func (m *model) newStartState() state {
-	current := m.newInitialState()
-	for _, expected := range m.initialSteps {
-		previous, enabledSteps := current, []string(nil)
-		m.visitSuccessors(&previous, func(taken step, next state) {
-			if enabledSteps = append(enabledSteps, taken.String()); taken.String() == expected {
-				current = next
-			}
-		})
-		if !slices.Contains(enabledSteps, expected) {
-			panic(fmt.Sprintf("step %q is not among the enabled steps %q", expected, enabledSteps))
-		}
-	}
-	return current
 }
 
 type visitor func(step, state)
@@ -232,7 +210,7 @@ func (m *model) search(sought violation) result {
 		return maphash.Bytes(seed, unsafe.Slice((*byte)(unsafe.Pointer(s)), unsafe.Sizeof(*s)))
 	}
 	var next state // one allocation for all successors
-	initial := m.newStartState()
+	initial := m.newInitialState()
 	parents := map[uint64]uint64{hashState(&initial): 0}
 	for frontier := []state{initial}; len(frontier) > 0; {
 		var successors []state
@@ -265,7 +243,7 @@ func (m *model) traceSteps(lastHash uint64, parents map[uint64]uint64, hashState
 	for hash := lastHash; parents[hash] != 0; hash = parents[hash] {
 		path = append(path, hash)
 	}
-	current := m.newStartState()
+	current := m.newInitialState()
 	for _, hash := range slices.Backward(path) {
 		previous, stepCount := current, len(steps)
 		m.visitSuccessors(&previous, func(taken step, next state) {
@@ -282,7 +260,7 @@ func (m *model) walk(seed uint64, pathCount int) (found result) {
 	const maxStepCount = 150
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range pathCount {
-		current := m.newStartState()
+		current := m.newInitialState()
 		found.counterexample = found.counterexample[:0]
 		// Each path has its own weight for each action of each node, so that some links and faults are rare in it.
 		weights := map[step]float64{}

@@ -113,16 +113,12 @@ func (r *runner) changeCluster(s step) {
 		cluster.SetReplicas(s.SetReplicas)
 	case s.SetPartitionCount > 0:
 		cluster.SetPartitionCount(s.SetPartitionCount)
-	case s.SetRoutingKeys != nil:
-		cluster.SetRoutingKeys(*s.SetRoutingKeys)
 	case s.Kill != nil:
 		cluster.Kill(*s.Kill)
 	case s.Pause != nil:
 		cluster.Pause(*s.Pause)
 	case s.HoldRequests != nil:
 		cluster.HoldRequests(*s.HoldRequests)
-	case s.ReleaseOneRequest != nil:
-		cluster.AnswerHeldRequests(*s.ReleaseOneRequest, 1)
 	case s.ReleaseRequests != nil:
 		cluster.ReleaseRequests(*s.ReleaseRequests)
 	case s.CloseConnections != nil:

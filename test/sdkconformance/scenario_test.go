@@ -33,11 +33,9 @@ type step struct {
 	SetLeader         *int  `yaml:"set_leader"`
 	SetReplicas       []int `yaml:"set_replicas"`
 	SetPartitionCount int   `yaml:"set_partition_count"`
-	SetRoutingKeys    *bool `yaml:"set_routing_keys"`
 	Kill, Pause       *int
 	HoldRequests      *int `yaml:"hold_requests"`
 	ReleaseRequests   *int `yaml:"release_requests"`
-	ReleaseOneRequest *int `yaml:"release_one_request"`
 	CloseConnections  *int `yaml:"close_connections"`
 	DropConnections   *int `yaml:"drop_connections"`
 	ReplaceNodes      *struct {

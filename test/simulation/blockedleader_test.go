@@ -28,15 +28,6 @@ func useSmallDisksWithWholeReserve(s *settings) {
 	s.SegmentSize = 512 << 10
 }
 
-// useSmallDisksForElections keeps a sixteenth of the reserve only to show the known bug elections-exhaust-wal-reserve.
-func useSmallDisksForElections(s *settings) {
-	if *checksKnownBugs {
-		useSmallDisks(s)
-	} else {
-		useSmallDisksWithWholeReserve(s)
-	}
-}
-
 // getFirstReplica returns the replica of the first session on m.
 func (s *scenario) getFirstReplica(m *machine) (replica *replication.Group) {
 	for _, group := range m.node.Host().Groups() {
@@ -171,7 +162,7 @@ func (s *scenario) requireFirstSessionStat() (stat *pb.StatResponse) {
 }
 
 func TestBacklogDrainsAfterManyElectionsBesideFullVoter(t *testing.T) {
-	runScenario(t, useSmallDisksForElections, func(s *scenario) {
+	runScenario(t, useSmallDisks, func(s *scenario) {
 		s.exceedVoterCapacity()
 		for index := range 40 {
 			restart := []*machine{s.a, s.b}[index%2].holdDown(false)
@@ -209,9 +200,13 @@ func (s *scenario) requireBlockage(leader *machine) {
 }
 
 func TestBlockedLeaderServesReadsAndResumes(t *testing.T) {
+	configure := useSmallDisksWithWholeReserve
+	if *checksKnownBugs {
+		configure = useSmallDisks // elections-exhaust-wal-reserve
+	}
 	for _, remedy := range []string{"free space", "third voter"} {
 		t.Run(remedy, func(t *testing.T) {
-			runScenario(t, useSmallDisksForElections, func(s *scenario) {
+			runScenario(t, configure, func(s *scenario) {
 				defer s.c.disk.SetCapacity(0)
 				pending, restart := s.blockLeader()
 				s.readAllSessions()

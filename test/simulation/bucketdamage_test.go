@@ -144,16 +144,13 @@ func TestRebuildTakesDamagedIndexFileFromOtherReplicas(t *testing.T) {
 func TestStatusReportsFailingDeletesAndCompactions(t *testing.T) {
 	for code, method := range map[string]string{"collection_failing": "delete", "compaction_failing": "get"} {
 		t.Run(code, func(t *testing.T) {
-			// A merge whose inputs are all in a cache needs no GET, and does not fail.
-			configure := func(s *settings) { s.DiskCacheSize, s.MemoryCacheSize = 0, 16<<10 }
-			runScenario(t, configure, func(s *scenario) {
+			runScenario(t, nil, func(s *scenario) {
 				s.store.intercept = func(call storeCall) storeOutcome {
 					isSelected := method == "delete" || strings.HasSuffix(call.key, ".data")
 					return storeOutcome{isFailure: call.method == method && isSelected}
 				}
 				for range 4 {
 					s.commitToAllSessions()
-					s.commitMoreThanCacheSize(s.sessions[0].id)
 					s.requireFlush()
 				}
 				s.waitForProblemText(code, errStoreFault.Error())

@@ -227,12 +227,15 @@ func (c *client) flushSessions(sessionID string, callLimit int) error {
 
 // flushBackend succeeds only on a node that leads every partition that request selects.
 func flushBackend(b backend.Backend, ctx context.Context, request *pb.FlushRequest) (*pb.FlushResponse, error) {
-	flush := &pb.FlushPartitionRequest{SessionId: request.SessionId}
+	hashes := keyspace.AllHashes
+	if hash := uint64(keyspace.HashSessionID(request.SessionId)); request.SessionId != "" {
+		hashes = keyspace.Range{First: hash, Last: hash}
+	}
 	for {
-		response, err := b.FlushPartition(ctx, flush)
-		if err != nil || request.SessionId != "" || response.LastHash == keyspace.AllHashes.Last {
+		response, err := b.FlushPartition(ctx, &pb.FlushPartitionRequest{FirstHash: hashes.First})
+		if err != nil || response.LastHash >= hashes.Last {
 			return &pb.FlushResponse{}, err
 		}
-		flush.FirstHash = response.LastHash + 1
+		hashes.First = response.LastHash + 1
 	}
 }

@@ -43,7 +43,6 @@ func (sim *simulatedCluster) checkRecovery() {
 	sim.sleep(3 * time.Second) // Until the next reports, the status does not include these commits.
 	sim.waitUntil("a healthy status without a backlog", sim.checkStatus)
 	sim.waitUntil("the readiness of all nodes", sim.checkReadiness)
-	c.checkAllTokens()
 	sim.waitUntil("a list", func() error { return c.listSessions("", "", len(sim.sessions)+1, 1) })
 	sim.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
 	liveMarkers := sim.recordExport()

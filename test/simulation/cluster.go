@@ -1,3 +1,6 @@
+// Package simulation runs a whole cluster of real nodes on one thread, with a simulated clock,
+// network, disks and object store. A seed determines the settings, the workload, the faults and the
+// order of all tasks, so a failure replays exactly. docs/verification.md describes the checks.
 package simulation
 
 import (
@@ -54,11 +57,7 @@ type settings struct {
 	// usesMetadata adds metadata, commit times and lists by recency to the workload.
 	usesMetadata bool
 	// usesTurns adds writers, closing and TTLs, on sessions of their own.
-	usesTurns bool
-	// hidesCommitLatency keeps the balancer from finding a backlog.
-	hidesCommitLatency bool
-	// usesTokens makes the nodes check tokens, which a task issues and revokes. All other clients are nodes.
-	usesTokens    bool
+	usesTurns     bool
 	clientRouting routing.Mode
 	// capacityDivisor, unless 0, divides the execution capacity of each pipeline.
 	capacityDivisor int
@@ -123,7 +122,6 @@ type simulatedCluster struct {
 	createdClientCount      int
 	sessions                []*session
 	turns                   []*turn
-	tokens                  []*issuedToken
 	attempts                []*attempt // by request ID
 	operations              []history.Operation
 	workload                *sched.Group
@@ -140,33 +138,28 @@ type simulatedCluster struct {
 // RunSeed runs a random workload under random faults, ends the faults, and returns an error if the
 // cluster broke a promise or did not recover. logOutput, unless nil, receives all logs.
 func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
-	return runScript(seed, logOutput, func(sim *simulatedCluster) { sim.runRandomFaults(seed, func() {}) })
-}
-
-// runRandomFaults calls prepare when the cluster has started.
-func (sim *simulatedCluster) runRandomFaults(seed uint64, prepare func()) {
-	sim.settings.Layout = selectLayout(seed)
-	selectSpilling(&sim.settings, seed)
-	selectMetadata(&sim.settings, seed)
-	selectTurns(&sim.settings, seed)
-	selectTokens(&sim.settings, seed)
-	selectRouting(&sim.settings, seed)
-	sim.startCluster()
-	prepare()
-	sim.startOperator()
-	sim.startWorkload()
-	sim.startTransientSessions()
-	duration := sim.random.drawDuration(10*time.Second, 40*time.Second)
-	saved := sim.scheduleSnapshots(duration)
-	sim.scheduleLongOutage(seed, duration)
-	sim.injectRandomFaults(duration)
-	sim.checkErasureAfterFaults()
-	sim.recoverRandomly(saved)
-	// The choice draws no random number, so that the recovery is checked as in every other run.
-	if seed%restoreSeedInterval == 0 {
-		sim.checkRecovery()
-		sim.restoreRandomly()
-	}
+	return runScript(seed, logOutput, func(sim *simulatedCluster) {
+		sim.settings.Layout = selectLayout(seed)
+		selectSpilling(&sim.settings, seed)
+		selectMetadata(&sim.settings, seed)
+		selectTurns(&sim.settings, seed)
+		selectRouting(&sim.settings, seed)
+		sim.startCluster()
+		sim.startOperator()
+		sim.startWorkload()
+		sim.startTransientSessions()
+		duration := sim.random.drawDuration(10*time.Second, 40*time.Second)
+		saved := sim.scheduleSnapshots(duration)
+		sim.scheduleLongOutage(seed, duration)
+		sim.injectRandomFaults(duration)
+		sim.checkErasureAfterFaults()
+		sim.recoverRandomly(saved)
+		// The choice draws no random number, so that the recovery is checked as in every other run.
+		if seed%restoreSeedInterval == 0 {
+			sim.checkRecovery()
+			sim.restoreRandomly()
+		}
+	})
 }
 
 // runScript runs script in a new simulatedCluster, and then all final checks.
@@ -294,9 +287,6 @@ func (sim *simulatedCluster) startWorkload() {
 	}
 	if sim.settings.usesTurns {
 		sim.startWorkloadTask(sim.runTurns)
-	}
-	if sim.settings.usesTokens {
-		sim.startTokenWorkload()
 	}
 	sim.startWatchers()
 	sim.startWorkloadTask(func() {

@@ -202,10 +202,7 @@ func TestErasureIsPendingWhileParentObjectsCannotBeListed(t *testing.T) {
 
 // No partition reports a removal whose bytes remain only on the disks, so the nodes have to remember it.
 func TestErasureStaysPendingAcrossRestartsInItsDiskStage(t *testing.T) {
-	configure := func(s *settings) {
-		s.EraseDeadline, s.DiskCacheSize = 10*time.Minute, 16<<20
-		disableHistory(s) // Otherwise the bucket would keep the removal pending throughout the disk stage.
-	}
+	configure := func(s *settings) { s.EraseDeadline, s.DiskCacheSize = 10*time.Minute, 16<<20 }
 	runScenario(t, configure, func(s *scenario) {
 		s.requireWrite(s.createTransientSession())
 		// The second removal joins the round of the first, and so leaves the bucket long before its cache file expires.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/payload"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/router"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -20,7 +19,6 @@ const (
 	fleetRate         = 30_000 / fleetScale
 	fleetClientCount  = 1000 / fleetScale
 	fleetSessionCount = 2000
-	fleetTokenCount   = 100_000 / fleetScale
 	fleetTimeout      = 2 * time.Second
 	// Admission charges a real commit of 800 bytes a third more than a simulated one, which is almost empty.
 	fleetCapacityDivisor = fleetScale * 4 / 3
@@ -36,8 +34,6 @@ type fleet struct {
 	routers   []*router.Router
 	sessions  []fleetSession
 	calls     []*fleetCall
-	// tokens is empty unless the simulation uses them. Each call then has a random one.
-	tokens []string
 }
 
 type fleetSession struct {
@@ -62,8 +58,7 @@ type fleetCall struct {
 }
 
 func (sim *simulatedCluster) startFleet() *fleet {
-	tokens := sim.issueFleetTokens()
-	f := &fleet{simulatedCluster: sim, rate: fleetRate, startTime: sim.scheduler.Elapsed(), tokens: tokens}
+	f := &fleet{simulatedCluster: sim, rate: fleetRate, startTime: sim.scheduler.Elapsed()}
 	for _, m := range sim.machines {
 		m.cpu.costFactor = fleetScale
 	}
@@ -85,30 +80,6 @@ func (sim *simulatedCluster) startFleet() *fleet {
 	return f
 }
 
-func (sim *simulatedCluster) issueFleetTokens() (tokens []string) {
-	if !sim.settings.usesTokens {
-		return nil
-	}
-	issuer := router.New(router.Options{
-		Runtime: sim.main, Transport: socketTransport{sim: sim}, Endpoints: sim.getEndpoints(),
-	})
-	defer issuer.Close()
-	issues := sched.NewGroup(sim.main, 256)
-	for index := range fleetTokenCount {
-		issues.Go(func() error {
-			issued, err := issuer.IssueToken(context.Background(), &pb.IssueTokenRequest{
-				Name: fmt.Sprint("tenant-", index), Role: "read-write", RetrySecret: sim.generateSecret(),
-			})
-			tokens = append(tokens, issued.GetToken())
-			return err
-		})
-	}
-	if err := issues.Wait(); err != nil {
-		sim.fail("issue the tokens of the fleet: %v", err)
-	}
-	return tokens
-}
-
 // startCall commits one message, which is the call's index in f.calls.
 func (f *fleet) startCall() {
 	session, call := &f.sessions[f.random.IntN(len(f.sessions))], &fleetCall{startTime: f.scheduler.Elapsed()}
@@ -116,9 +87,6 @@ func (f *fleet) startCall() {
 	f.calls = append(f.calls, call)
 	request := &pb.CommitRequest{SessionId: session.id, Messages: [][]byte{message}}
 	sender := drawElement(f.random, f.routers...)
-	if len(f.tokens) > 0 {
-		sender = sender.WithToken(drawElement(f.random, f.tokens...))
-	}
 	sender.CommitAsync(context.Background(), request, func(_ *pb.CommitResponse, err error) {
 		call.latency, call.outcome = f.scheduler.Elapsed()-call.startTime, callTimedOut
 		details, _ := errors.AsType[*pb.Error](err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -52,7 +53,7 @@ func (p pageCache) selectRecoveredSessions(survivor *machine, response *pb.Recov
 	}
 	for id, page := range p {
 		name := clustermap.FormatGroupID(
-			survivor.node.Agent().FindRoute(survivor.getRoutingHash(id)).GetFirstHash())
+			survivor.node.Agent().FindRoute(uint64(keyspace.HashSessionID(id))).GetFirstHash())
 		if slices.ContainsFunc(response.Groups, func(group *pb.RecoveredGroup) bool { return group.Name == name }) {
 			selected[id] = page
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
+	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -52,7 +53,7 @@ func selectRouting(drawn *settings, seed uint64) {
 func (m *machine) startListener() {
 	options := m.node.CompletePipelineOptions(frontend.Options{
 		Transport: socketTransport{sim: m.sim, address: m.address}, ClientRouting: m.sim.settings.clientRouting,
-		CoreCount: 1, CapacityDivisor: m.sim.settings.capacityDivisor, Security: m.sim.newSecurity(),
+		CoreCount: 1, CapacityDivisor: m.sim.settings.capacityDivisor,
 	})
 	options.Backend = chargingBackend{options.Backend, m.process, &m.cpu}
 	// The request logs have tasks, so a replay with logs would differ from the run without them.
@@ -72,7 +73,7 @@ func (m *machine) startListener() {
 
 // describeProcess is the node.Config.DescribeProcess of m.
 func (m *machine) describeProcess() *controllerpb.ProcessReport {
-	if m.node == nil || m.sim.settings.hidesCommitLatency {
+	if m.node == nil {
 		return &controllerpb.ProcessReport{}
 	}
 	meter := m.sim.listeners[m.address].latencyMeter
@@ -186,7 +187,7 @@ func (l *listener) openStream(s *socket, encodedHello []byte) {
 	if err := hello.UnmarshalVT(encodedHello); err != nil {
 		panic(err)
 	}
-	handshake := l.pipeline.AnswerHello(&remoteEnd{s.address}, l.machine.sim.parseCredential(hello.Token), hello)
+	handshake := l.pipeline.AnswerHello(&remoteEnd{s.address}, security.Credential{}, hello)
 	s.sendResponses(handshake.Response)
 	if handshake.Response.Error != nil {
 		s.closeAtNode()
@@ -214,18 +215,9 @@ func (l *listener) writeSocket(s *socket) {
 func (l *listener) executeCall(
 	ctx context.Context, operation backend.Message, timeout time.Duration,
 ) (backend.Message, error) {
-	return l.executeCallWithToken(ctx, "", operation, timeout)
-}
-
-func (l *listener) executeCallWithToken(
-	ctx context.Context, token string, operation backend.Message, timeout time.Duration,
-) (backend.Message, error) {
 	ctx, cancel := sched.WithTimeout(ctx, l.process, timeout)
 	defer cancel()
-	principal, denial := l.pipeline.Options.Security.Authenticate(l.machine.sim.parseCredential(token))
-	if denial != nil {
-		return nil, denial
-	}
+	principal, _ := l.pipeline.Options.Security.Authenticate(security.Credential{}) // No token is required.
 	call := l.pipeline.StartCall(report.ProtocolHTTP, &remoteEnd{}, principal)
 	defer call.Close()
 	// Execute may modify the operation, and Close releases the memory of the result.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -32,25 +31,6 @@ func TestReadersReportManifestThatIsLostWithItsObjects(t *testing.T) {
 		changes, err := bucket.FindUnpublishedChanges(context.Background(), s.main, damaged, bucket.Shard{})
 		if err != nil || len(changes) != 1 || !changes[0].HasUnknownSessions {
 			s.fail("the unpublished changes are %v with error %v, expected one partition", changes, err)
-		}
-	})
-}
-
-func TestManifestCopyFollowsTheDeletionOfOlderManifests(t *testing.T) {
-	configure := func(s *settings) { s.FlushInterval = time.Second }
-	runScenario(t, configure, func(s *scenario) {
-		s.waitForInitialSplits()
-		for range 2 {
-			s.commitToAllSessions()
-			s.sleep(3 * time.Second)
-		}
-		s.sleep(time.Minute)
-		copies := s.readObjects(bucket.ManifestCopyPrefix)
-		for key, data := range s.readObjects(format.ManifestPrefix) {
-			id, _ := format.ParseManifestKey(key)
-			if copies[fmt.Sprintf("%s%016x-manifest", bucket.ManifestCopyPrefix, id.Range.First)] != data {
-				s.fail("%s has no copy", key)
-			}
 		}
 	})
 }

@@ -93,18 +93,17 @@ func (f *fleet) checkSessions() {
 // runAtPeakLoad calls disturb on 5 loaded nodes, and requires that its effects end when it returns.
 // check receives the period of the disturbance, after all calls are complete.
 func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, start, end time.Duration)) {
-	runConfiguredAtPeakLoad(t, func(*settings) {}, disturb, check)
+	runRoutedAtPeakLoad(t, routing.ModeDirect, disturb, check)
 }
 
-func runConfiguredAtPeakLoad(
-	t *testing.T, configure func(*settings), disturb func(*fleet), check func(f *fleet, start, end time.Duration),
+func runRoutedAtPeakLoad(
+	t *testing.T, mode routing.Mode, disturb func(*fleet), check func(f *fleet, start, end time.Duration),
 ) {
 	t.Parallel()
 	_, err := runScript(*firstSeed, getLogOutput(), func(sim *simulatedCluster) {
 		sim.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
 		sim.settings.SegmentSize, sim.settings.DiskCacheSize = 1<<20, 16<<20
-		sim.settings.capacityDivisor, sim.settings.clientRouting = fleetCapacityDivisor, routing.ModeDirect
-		configure(&sim.settings)
+		sim.settings.capacityDivisor, sim.settings.clientRouting = fleetCapacityDivisor, mode
 		sim.network.latency, sim.store.latency = 500*time.Microsecond, 30*time.Millisecond
 		sim.startCluster()
 		for _, m := range sim.machines {
@@ -262,37 +261,24 @@ func TestBurstAtPeakLoadFailsNoCommit(t *testing.T) {
 }
 
 // The cluster completes about 2.6 times fleetRate, also through gateways.
-func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) { checkOverload(t, func(*settings) {}, 3, 1) }
+func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) { checkOverload(t, routing.ModeDirect, 3, 1) }
 
 func TestFourTimesCapacityAtPeakLoadKeepsGoodput(t *testing.T) {
-	checkOverload(t, func(*settings) {}, 10.4, 0.9*2.6)
+	checkOverload(t, routing.ModeDirect, 10.4, 0.9*2.6)
 }
 
 func TestOverloadThroughGatewaysAtPeakLoadKeepsGoodput(t *testing.T) {
-	checkOverload(t, func(s *settings) { s.clientRouting = routing.ModeGateway }, 10.4, 0.9*2.6)
-}
-
-// Because of test/knownbugs/overload-of-many-tokens-has-timeouts.py, the balancer takes no part, and one call in 10,000
-// may time out.
-func TestOverloadOfManyTokensAtPeakLoadKeepsGoodput(t *testing.T) {
-	checkOverload(t, func(s *settings) {
-		useTokens(s)
-		s.hidesCommitLatency = !*checksKnownBugs
-	}, 10.4, 0.9*2.6)
+	checkOverload(t, routing.ModeGateway, 10.4, 0.9*2.6)
 }
 
 // checkOverload offers offeredFactor times fleetRate. After the first second, goodputFactor times must succeed.
-func checkOverload(t *testing.T, configure func(*settings), offeredFactor, goodputFactor float64) {
-	runConfiguredAtPeakLoad(t, configure, func(f *fleet) {
+func checkOverload(t *testing.T, mode routing.Mode, offeredFactor, goodputFactor float64) {
+	runRoutedAtPeakLoad(t, mode, func(f *fleet) {
 		f.rate = offeredFactor * fleetRate
 		f.sleep(6 * time.Second)
 		f.rate = fleetRate
 	}, func(f *fleet, start, end time.Duration) {
-		maxTimeoutCount := 0
-		if f.settings.usesTokens && !*checksKnownBugs {
-			maxTimeoutCount = len(f.calls) / 10_000
-		}
-		if count := f.computeFigures(0, timeLimit).outcomeCounts[callTimedOut]; count > maxTimeoutCount {
+		if count := f.computeFigures(0, timeLimit).outcomeCounts[callTimedOut]; count > 0 {
 			f.fail("%d calls timed out; expected only refusals", count)
 		}
 		// The calls of the last fleetTimeout are left out, because they are served after the overload.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -103,7 +104,7 @@ func TestPublicationCompletesExtraction(t *testing.T) {
 		}
 		checkCompleteness := func(expected bool) error {
 			return s.visitStoredRanges([]*machine{s.c}, isPublished, func(stored extract.StoredRange) error {
-				if stored.MayContainID(s.sessions[0].id) &&
+				if stored.ContainsSession(keyspace.HashSessionID(s.sessions[0].id)) &&
 					stored.LacksSnapshotEntries == expected {
 					return fmt.Errorf("LacksSnapshotEntries = %t, expected %t", expected, !expected)
 				}

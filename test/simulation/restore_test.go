@@ -464,7 +464,7 @@ func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 				s.requireSuccess(s.callInitialize(r.candidates, request))
 				restored := s.readBucket()
 				for _, checked := range s.sessions {
-					isLost := lost.Range.MayContainID(checked.id)
+					isLost := lost.Range.ContainsSession(keyspace.HashSessionID(checked.id))
 					if isKept := reflect.DeepEqual(restored[checked.id], expected[checked.id]); isKept == isLost {
 						s.fail("session %q: restored is %t, expected %t", checked.id, isKept, !isLost)
 					}

@@ -52,9 +52,6 @@ func runScenarioWithin(t *testing.T, limit time.Duration, configure func(*settin
 // useShortErasure makes compaction and garbage collection finish within seconds.
 func useShortErasure(s *settings) { s.EraseDeadline = 10 * time.Second }
 
-// disableHistory is for a scenario that needs the deletion of a replaced object long before the erase deadline.
-func disableHistory(s *settings) { s.HasHistoryWindow = true }
-
 // useDiskCache makes the commits exceed the memory cache.
 func useDiskCache(s *settings) {
 	s.DiskCacheSize, s.MemoryCacheSize, s.largeMessageProbability = 16<<20, 64<<10, 1

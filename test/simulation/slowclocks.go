@@ -6,6 +6,7 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -54,7 +55,7 @@ func (sim *simulatedCluster) hasTwoSlowClocks(refused *attempt) bool {
 	leader := refused.target
 	var members []*rpb.Member
 	for _, group := range leader.node.Host().Groups() {
-		if group.ID() <= leader.getRoutingHash(refused.request.getSessionID()) {
+		if group.ID() <= uint64(keyspace.HashSessionID(refused.request.getSessionID())) {
 			members = group.Membership().Members
 		}
 	}

@@ -127,7 +127,6 @@ func (s *socket) SendBatch(batch *pb.RequestBatch) error {
 	for _, sent := range batch.Requests {
 		request := &pb.Request{
 			Id: sent.Id, Commit: cmp.Or(sent.Commit, sent.CommitV3), Delete: cmp.Or(sent.Delete, sent.DeleteV2),
-			Token: sent.Token,
 		}
 		if s.observeWrite != nil && (request.Commit != nil || request.Delete != nil) {
 			if recorded := s.observeWrite(s.listener.machine, request); recorded != nil {

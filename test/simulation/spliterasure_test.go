@@ -36,30 +36,6 @@ func TestErasureMeetsDeadlineDuringSplitsWithHighStoreLatency(t *testing.T) {
 	}
 }
 
-// A search for orphans takes seconds, and each split of its partition cancels it.
-func TestErasureMeetsDeadlineDuringContinuousSplits(t *testing.T) {
-	if !*checksKnownBugs {
-		t.Skip("the known issue split-misses-short-erase-deadline needs -known-bugs")
-	}
-	for _, minPause := range []time.Duration{time.Second, 4 * time.Second} {
-		t.Run(minPause.String(), func(t *testing.T) {
-			runScenario(t, func(s *settings) {
-				s.EraseDeadline, s.FlushInterval, s.sessionCount = time.Minute, 2*time.Second, 12
-				s.DedupWindow, s.thinkTime = 5*time.Second, 300*time.Millisecond
-			}, func(s *scenario) {
-				s.store.latency = 60 * time.Millisecond
-				s.startWorkload()
-				s.startTransientSessions()
-				for end := s.scheduler.Elapsed() + 90*time.Second; s.scheduler.Elapsed() < end; {
-					s.sleep(s.random.drawDuration(minPause, 3*minPause))
-					_ = s.splitAtHash("0") // The controller may be splitting the partition already.
-					s.checkEraseDeadline(s.collectRemovals())
-				}
-			})
-		})
-	}
-}
-
 func runRepeatedSplits(t *testing.T, getPause func(*scenario) time.Duration) {
 	runScenario(t, func(s *settings) {
 		useShortErasure(s)

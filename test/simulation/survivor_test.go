@@ -66,20 +66,7 @@ func TestRecoverAfterSnapshotKeepsNewCommits(t *testing.T) {
 }
 
 func TestLateManifestOfLostLeaderIsIgnoredAndCollected(t *testing.T) {
-	runLateManifestScenario(t, disableHistory)
-}
-
-// An orphan is decided only when the history has expired, which the default deadline would delay by hours.
-func TestLateManifestOfLostLeaderIsCollectedWithHistory(t *testing.T) {
-	runLateManifestScenario(t, func(s *settings) { s.EraseDeadline = 2 * time.Minute })
-}
-
-func runLateManifestScenario(t *testing.T, configureHistory func(*settings)) {
-	configure := func(s *settings) {
-		useCurrentBinaries(s)
-		configureHistory(s)
-	}
-	runScenario(t, configure, func(s *scenario) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
 		const putDelay = time.Minute
 		s.waitForInitialSplits()
 		release := s.a.holdDown(false)

@@ -107,7 +107,7 @@ func TestMoreSessionsThanATTLQueueHoldsExpireThroughASplit(t *testing.T) {
 		route := s.a.node.Agent().FindRoute(hash)
 		for number := 0; len(results) < sessionCount; number++ {
 			request := s.newAppend(fmt.Sprint("expiring/", number))
-			if keyspace.GetSessionRange(route).ContainsID(request.getSessionID()) {
+			if keyspace.GetRange(route).ContainsSession(keyspace.HashSessionID(request.getSessionID())) {
 				request.commit.TtlMs = new(uint64(ttl.Milliseconds()))
 				results = append(results, s.startRoutedWrite(request))
 			}

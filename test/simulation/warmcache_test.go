@@ -44,7 +44,6 @@ func failDataReads(call storeCall) storeOutcome {
 func TestSuccessorReadsMergedSessionsWithoutStore(t *testing.T) {
 	configure := func(s *settings) {
 		useDiskCache(s)
-		disableHistory(s)
 		s.partitionCount = replicaCount // The halves of a split would keep its objects for long.
 	}
 	runScenario(t, configure, func(s *scenario) {
@@ -198,7 +197,7 @@ func TestResumedSessionsStayReadableAfterTheyLeaveMemory(t *testing.T) {
 	})
 }
 
-func TestEveryReplicaOfCongestedNodesFillsItsCache(t *testing.T) {
+func TestLeaderOfCongestedNodeFillsItsCache(t *testing.T) {
 	configure := func(s *settings) {
 		useDiskCache(s)
 		s.largeMessageProbability, s.MemoryCacheSize = 0, 16<<10
@@ -218,48 +217,14 @@ func TestEveryReplicaOfCongestedNodesFillsItsCache(t *testing.T) {
 			s.flushToAllReplicas()
 		}
 		s.isWorkloadRunning = false
-		read := &pb.ReadRequest{SessionId: id, FromIndex: &written.Commit.FirstIndex}
 		s.store.intercept = func(call storeCall) storeOutcome {
 			if failDataReads(call).isFailure {
 				s.fail("the leader has fetched %s", call.key)
 			}
 			return storeOutcome{}
 		}
-		_, err := s.readSession(read, 1)
+		_, err := s.readSession(&pb.ReadRequest{SessionId: id, FromIndex: &written.Commit.FirstIndex}, 1)
 		s.requireSuccess(err)
-		s.store.intercept = failDataReads
-		s.assignRoles()
-		restart := s.a.holdDown(true)
-		s.waitUntil("a read from the successor", func() error {
-			_, err := s.readSession(read, 1)
-			return err
-		})
-		s.store.intercept = nil
-		restart()
-	})
-}
-
-// At its paced rate the copy takes 750 ms, and the release of the memtable waits for it for 250 ms.
-func TestOverdueCacheFillRunsAtFullSpeed(t *testing.T) {
-	configure := func(s *settings) {
-		useShortErasure(s)
-		s.sessionCount, s.partitionCount, s.FragmentSize, s.SegmentSize = 24, replicaCount, 128<<10, 8<<20
-		s.DiskCacheSize, s.MemoryCacheSize, s.MemtableSize, s.BufferLimit = 128<<20, 64<<10, 64<<20, 256<<20
-	}
-	runScenario(t, configure, func(s *scenario) {
-		s.useEqualMachines()
-		s.store.latency, s.store.intercept = time.Millisecond, failDataReads
-		for _, written := range s.sessions {
-			request, message := s.newAppend(written.id), make([]byte, 1<<20)
-			for index := range message {
-				message[index] = byte(s.random.IntN(256))
-			}
-			request.commit.Messages = append(request.commit.Messages, message)
-			s.requireWrite(request)
-		}
-		s.requireFlush()
-		s.sleep(500 * time.Millisecond) // The cache keeps the commits for under 2 s at this erase deadline.
-		s.requireWholeSessions()
 		s.store.intercept = nil
 	})
 }

@@ -29,8 +29,7 @@ func (sim *simulatedCluster) startWatchers() {
 				WithMetadata: sim.random.drawChance(0.5), WithCommitTimes: sim.random.drawChance(0.5),
 			}})
 		}
-		prefix := drawElement(sim.random, "", getGroupPrefix(sim.sessions[0].id), "b")
-		sim.watchers = append(sim.watchers, &prefixWatcher{prefix: prefix})
+		sim.watchers = append(sim.watchers, &prefixWatcher{prefix: drawElement(sim.random, "", "a/", "b")})
 	}
 	c := sim.newClient()
 	for _, w := range sim.watchers {

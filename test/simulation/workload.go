@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -15,7 +16,10 @@ const (
 	// workloadAttemptLimit is for a script that needs a result. The random workload makes up to randomCallLimit calls.
 	workloadAttemptLimit = 12
 	randomCallLimit      = 2
-	maxDuplicateDelay    = 10 * time.Second
+	// Beyond longHistoryLength operations, which is 5 times the mean, the workload of a restore slows down. It can
+	// outpace the flushes to a slow store, and the restore and the backlog that it checks would prolong each other.
+	longHistoryLength = 6000
+	maxDuplicateDelay = 10 * time.Second
 )
 
 // session holds the last head that any client saw, from which clients derive conditions.
@@ -46,6 +50,9 @@ func (c *client) runWorkload() {
 			c.startWorkloadTask(c.runRandomProbe)
 		}
 		c.sleep(c.random.drawDuration(c.settings.thinkTime/30, c.settings.thinkTime))
+		if c.spareCount > 0 && len(c.operations) > longHistoryLength {
+			c.sleep(3 * time.Second)
+		}
 	}
 }
 
@@ -67,11 +74,11 @@ func (c *client) runRandomOperation(duplicator *client) {
 		}
 	case percentile < 96 && c.settings.usesMetadata:
 		request := &pb.ListRequest{Order: pb.ListOrder_LIST_ORDER_RECENT, Limit: 1 + c.random.Uint32N(40)}
-		request.Prefix = drawElement(c.random, "", getGroupPrefix(chosen.id))
+		request.Prefix = drawElement(c.random, "", chosen.id[:2])
 		_ = c.listPage(request, randomCallLimit)
 	case percentile < 98:
-		_ = c.listSessions(drawElement(c.random, "", "", getGroupPrefix(chosen.id)),
-			drawElement(c.random, "", "", chosen.id), 1+c.random.IntN(40), randomCallLimit)
+		_ = c.listSessions(drawElement(c.random, "", "", chosen.id[:2]), drawElement(c.random, "", "", chosen.id),
+			1+c.random.IntN(40), randomCallLimit)
 	case c.settings.clientsFlush:
 		c.startWorkloadTask(func() {
 			if c.flushSessions(drawElement(c.random, "", chosen.id), 3) == nil {
@@ -109,7 +116,7 @@ func (c *client) runWrite(chosen *session, duplicator *client) {
 // drawLeader returns a node that regards itself as the session's leader, or any node if none does.
 func (sim *simulatedCluster) drawLeader(sessionID string) *machine {
 	candidates := slices.DeleteFunc(slices.Clone(sim.machines), func(m *machine) bool {
-		return m.node == nil || !m.node.Leaderships().IsLeading(m.getRoutingHash(sessionID))
+		return m.node == nil || !m.node.Leaderships().IsLeading(uint64(keyspace.HashSessionID(sessionID)))
 	})
 	if len(candidates) == 0 {
 		candidates = sim.machines

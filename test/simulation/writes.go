@@ -99,9 +99,6 @@ func (c *client) recordAttempt(target *machine, request writeRequest) (*attempt,
 
 // recordRoutedWrite records each attempt of the router, so that the history also holds the answers that it retries.
 func (c *client) recordRoutedWrite(target *machine, sent *pb.Request) *attempt {
-	if sent.Token != "" {
-		return nil // The history has no write of a tenant, whose deletes are for missing sessions.
-	}
 	request := writeRequest{commit: sent.Commit.CloneVT(), delete: sent.Delete.CloneVT()}
 	if commit := request.commit; commit != nil {
 		messages, err := payload.Decode(commit.Payload)

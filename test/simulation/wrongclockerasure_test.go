@@ -55,7 +55,6 @@ func TestWrongClockKeepsNoSessionIDInBucket(t *testing.T) {
 	// With these values, a deduplication section shares the index file that has the session IDs.
 	shareIndexFiles := func(s *settings) {
 		s.EraseDeadline, s.DedupWindow, s.oldBinaryProbability = 2420*time.Second, 5*time.Second, 0
-		disableHistory(s) // The wait below ends before the history window.
 	}
 	for name, offset := range map[string]time.Duration{"slow": -48 * time.Hour, "fast": 48 * time.Hour} {
 		t.Run(name, func(t *testing.T) {

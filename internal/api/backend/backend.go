@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/gen/tenancypb"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -25,12 +24,6 @@ type Backend interface {
 	ListPartition(ctx context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error)
 	ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
 	FlushPartition(ctx context.Context, request *pb.FlushPartitionRequest) (*pb.FlushPartitionResponse, error)
-	// ScanUsage counts one page of the sessions from firstHash to the end of its partition.
-	ScanUsage(
-		ctx context.Context, firstHash uint64, request *tenancypb.UsageScanRequest,
-	) (*tenancypb.TenancyResponse, error)
-	// AwaitWrites returns once every write that the partition of hash has accepted is applied, or can no longer be.
-	AwaitWrites(ctx context.Context, hash uint64) (lastHash uint64, err error)
 }
 
 // Submission has writes, a read, or neither.
@@ -62,11 +55,9 @@ type Snapshot interface {
 type Write struct {
 	// RequestID becomes Response.Id.
 	RequestID uint64
-	// ClientKey identifies the write's token and stream, so that a filling buffer refuses the heaviest senders first.
+	// ClientKey identifies the write's stream, so that a filling buffer refuses the heaviest senders first.
+	// It is 0 for a write that arrived without a stream.
 	ClientKey uint64
-	// With HasToken, TenantVersion is at most that of the table with which the write was authorized.
-	TenantVersion uint64
-	HasToken      bool
 
 	SessionID   string
 	SessionHash keyspace.SessionHash
@@ -82,8 +73,6 @@ type Write struct {
 	ExpectedVersion, TruncateFrom, TrimBefore *uint64
 	// IgnoresAppends lets ExpectedVersion match the later versions of the same history.
 	IgnoresAppends bool
-	// PolicyRetention is 0 unless the write is an expiry, which then needs a policy with at most this retention.
-	PolicyRetention time.Duration
 	// Metadata is nil to keep that of the session, and empty to clear it.
 	Metadata   *string
 	Extensions ExtensionOptions
@@ -101,11 +90,6 @@ type Write struct {
 
 	// Predecessors are the writes that the leader must have accepted before this one.
 	Predecessors []Predecessor
-}
-
-// GetRoutingHash returns the hash that selects the write's partition.
-func (w *Write) GetRoutingHash(scheme keyspace.Scheme) uint64 {
-	return uint64(scheme.DeriveRoutingHash(w.SessionID, w.SessionHash))
 }
 
 // MatchesVersion reports whether a session satisfies ExpectedVersion. A missing session has version 0.

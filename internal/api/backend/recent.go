@@ -2,8 +2,7 @@ package backend
 
 import (
 	"cmp"
-	"encoding/binary"
-	"encoding/hex"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -38,9 +37,7 @@ func (k RecentKey) Compare(other RecentKey) int {
 
 // FormatSortPrefix returns text that ascends as the update time descends, so that clients merge every order alike.
 func (k RecentKey) FormatSortPrefix() string {
-	var sortKey [sortPrefixSize / 2]byte
-	binary.BigEndian.PutUint64(sortKey[:], uint64(math.MaxInt64-k.UpdateTime))
-	return hex.EncodeToString(sortKey[:])
+	return fmt.Sprintf("%0*x", sortPrefixSize, math.MaxInt64-k.UpdateTime)
 }
 
 // ParseRecentCursor decodes a sort key. The empty one precedes every session.

@@ -9,7 +9,7 @@ func WithScanLimiter(ctx context.Context, acquire func() error) context.Context 
 	return context.WithValue(ctx, scanLimiterKey{}, acquire)
 }
 
-// AcquireScan is called at most once by Backend.ListPartition, and waits until it may use a processor. The caller
+// AcquireScan is called once by Backend.ListPartition, and waits until it may use a processor for its scan. The caller
 // of ListPartition releases that capacity.
 func AcquireScan(ctx context.Context) error {
 	if acquire, ok := ctx.Value(scanLimiterKey{}).(func() error); ok {

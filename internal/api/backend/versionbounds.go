@@ -14,9 +14,9 @@ type VersionBound struct{ LastHash, NextVersion uint64 }
 // after a split, because both halves continue the version counter of their parent.
 type VersionBounds []VersionBound
 
-// IsEarlier reports whether version was assigned to the session with hash before the bounds were read.
-func (b VersionBounds) IsEarlier(hash keyspace.RoutingHash, version uint64) bool {
-	index, _ := slices.BinarySearchFunc(b, uint64(hash),
+// IsEarlier reports whether version was assigned to the session before the bounds were read.
+func (b VersionBounds) IsEarlier(sessionID string, version uint64) bool {
+	index, _ := slices.BinarySearchFunc(b, uint64(keyspace.HashSessionID(sessionID)),
 		func(bound VersionBound, hash uint64) int { return cmp.Compare(bound.LastHash, hash) })
 	return index < len(b) && version < b[index].NextVersion
 }

@@ -22,14 +22,6 @@ const (
 	Exclusions Version = 5
 	// PackedExtents lets flushes and merges compress small commits together.
 	PackedExtents Version = 5
-	// TenantTable lets the controller's log and the nodes have a table of tokens and policies.
-	TenantTable Version = 5
-	// RoutingKeys lets the leading {key} of a session ID select its partition.
-	RoutingKeys Version = 5
-	// RoutinePeerReads lets followers get small index files from the leader. Release 0.4.0 would suspect damage.
-	RoutinePeerReads Version = 5
-	// HistoryWindow lets the collection keep replaced objects. Release 0.4.0 would delete them as orphans.
-	HistoryWindow Version = 5
 	// Newest is the version of this binary.
 	Newest = SessionExtensions
 )

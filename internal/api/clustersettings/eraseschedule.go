@@ -12,7 +12,7 @@ type EraseSchedule struct {
 	BatchStage time.Duration
 	// RewriteStage replaces the objects that hold removed bytes.
 	RewriteStage time.Duration
-	// CollectionStage deletes those objects, orphans and expired deduplication sections. It holds the history window.
+	// CollectionStage deletes those objects, orphans and expired deduplication sections.
 	CollectionStage time.Duration
 	// DiskStage removes the bytes from each node's log, cache and index directory.
 	DiskStage time.Duration
@@ -41,9 +41,3 @@ func (v Values) GetEraseSchedule() EraseSchedule { return NewEraseSchedule(v.Era
 // GetCollectionStart returns the age at which a removal's objects must be ready for deletion. From then on,
 // its erasure takes precedence over readers.
 func (s EraseSchedule) GetCollectionStart() time.Duration { return s.BatchStage + s.RewriteStage }
-
-// GetHistoryEnd returns the age at which a removal's objects leave the history window, however young they are in it.
-// That shortens the window only if the rewrites have taken longer than JobDuration.
-func (s EraseSchedule) GetHistoryEnd() time.Duration {
-	return s.BatchStage + s.JobDuration + s.CollectionStage
-}

@@ -28,32 +28,6 @@ type Values struct {
 	BufferLimitOverride int64
 	// IndexLimit, unless 0, bounds the index on each node, in bytes. No node's flag proposes it.
 	IndexLimit int64
-	// HistoryWindow counts only with HasHistoryWindow. Read it with GetHistoryWindow. No node's flag proposes it.
-	HistoryWindow    time.Duration
-	HasHistoryWindow bool
-}
-
-const (
-	// maxDefaultHistoryWindow bounds the cost of a long erase deadline, because the bucket keeps every replaced byte.
-	maxDefaultHistoryWindow = 6 * time.Hour
-	// An erase deadline below minHistoryDeadline allows no history, because the store calls of an erasure during splits
-	// need all of it. journal/history-window.md has the measurements.
-	minHistoryDeadline = time.Minute
-)
-
-func (v Values) getMaxHistoryWindow() time.Duration {
-	if v.EraseDeadline < minHistoryDeadline {
-		return 0
-	}
-	return v.GetEraseSchedule().CollectionStage
-}
-
-// GetHistoryWindow returns the time for which earlier states stay in the bucket.
-func (v Values) GetHistoryWindow() time.Duration {
-	if v.HasHistoryWindow {
-		return v.HistoryWindow
-	}
-	return min(maxDefaultHistoryWindow, v.getMaxHistoryWindow())
 }
 
 // Definition describes one setting.
@@ -126,10 +100,6 @@ func (v Values) Validate() error {
 			return fmt.Errorf("--%s exceeds the maximum of %s", definition.Name, FormatDuration(maxDuration))
 		}
 	}
-	if window, limit := v.GetHistoryWindow(), v.getMaxHistoryWindow(); window < 0 || window > limit {
-		return fmt.Errorf("--history-window is %s, expected 0 to %s: a quarter of --erase-deadline, or 0 if that "+
-			"is below %s", FormatDuration(window), FormatDuration(limit), FormatDuration(minHistoryDeadline))
-	}
 	return nil
 }
 
@@ -185,15 +155,12 @@ func FromProto(settings *pb.ClusterSettings) Values {
 
 		BufferLimitOverride: settings.GetBufferLimitBytes(),
 		IndexLimit:          settings.GetIndexLimitBytes(),
-
-		HistoryWindow:    toDuration(settings.GetHistoryWindowMs()),
-		HasHistoryWindow: settings != nil && settings.HistoryWindowMs != nil,
 	}
 }
 
 // ToProto returns v as the given revision, truncated to milliseconds.
 func (v Values) ToProto(revision uint64) *pb.ClusterSettings {
-	settings := &pb.ClusterSettings{
+	return &pb.ClusterSettings{
 		Revision:        revision,
 		RetentionMs:     v.Retention.Milliseconds(),
 		EraseDeadlineMs: v.EraseDeadline.Milliseconds(),
@@ -202,10 +169,6 @@ func (v Values) ToProto(revision uint64) *pb.ClusterSettings {
 		BufferLimitBytes: v.BufferLimitOverride,
 		IndexLimitBytes:  v.IndexLimit,
 	}
-	if v.HasHistoryWindow {
-		settings.HistoryWindowMs = new(v.HistoryWindow.Milliseconds())
-	}
-	return settings
 }
 
 // FormatDuration returns duration in the syntax of a flag, with days as the largest unit.

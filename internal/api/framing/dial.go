@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/qcommit/qcommit/internal/network/socketio"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -84,7 +83,6 @@ func performHandshake(
 	if err != nil {
 		return nil, nil, err
 	}
-	socket = socketio.Wrap(socket.(*net.TCPConn))
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
 	connection, helloResponse := socket, new(pb.ResponseBatch)
 	if tlsConfig != nil {

@@ -32,6 +32,7 @@ const (
 type scratch struct {
 	prefix, content, compressed    []byte
 	huffmanEncoder, huffmanDecoder huff0.Scratch
+	staticEncoder                  *huff0.Scratch
 	zstandardEncoder               *zstd.Encoder
 	zstandardDecoder               *zstd.Decoder
 }

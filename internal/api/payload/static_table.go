@@ -21,6 +21,17 @@ var getStaticTable = sync.OnceValue(func() *huff0.Scratch {
 	return table
 })
 
+// compressWithStaticTable returns nil unless the table saves a quarter of content. It avoids building,
+// writing and reading a table, which is most of the work for a small commit.
+func (s *scratch) compressWithStaticTable(content []byte) []byte {
+	if s.staticEncoder == nil {
+		s.staticEncoder = &huff0.Scratch{Reuse: huff0.ReusePolicyMust, WantLogLess: 2}
+		s.staticEncoder.TransferCTable(getStaticTable())
+	}
+	compressed, _, _ := huff0.Compress4X(content, s.staticEncoder)
+	return compressed
+}
+
 func decompressWithStaticTable(buffer, body []byte) ([]byte, error) {
 	return getStaticTable().Decoder().Decompress4X(buffer, body)
 }

@@ -104,8 +104,6 @@ func describeFormatVersion(status *pb.ClusterStatus) string {
 		return fmt.Sprintf("version %d, being finalized; every node must run the new release", version)
 	case slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool { return n.SupportedFormatVersion > version }):
 		return fmt.Sprintf("version %d, not finalized; a rollback is possible until qcommit upgrade finalize", version)
-	case !status.HasRoutingKeys:
-		return fmt.Sprintf("version %d, finalized; routing keys are off", version)
 	}
 	return fmt.Sprintf("version %d, finalized", version)
 }

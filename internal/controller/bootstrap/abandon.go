@@ -47,7 +47,7 @@ type abandonment struct {
 func (c *Recoverer) abandonCluster(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
 	b := &abandonment{Recoverer: c, request: request, response: &pb.RecoverResponse{}}
 	err := runRecoverySteps(ctx, b.findNodes, b.checkLostNodes, b.republishManifests, b.checkBucket, b.flushPartitions,
-		b.storeSettings, b.storeTenants, b.abandonLogs)
+		b.storeSettings, b.abandonLogs)
 	if err != nil {
 		return nil, err
 	}
@@ -130,13 +130,6 @@ func (b *abandonment) storeSettings(ctx context.Context) error {
 		return nil
 	}
 	return b.Cluster.StoreSettings(ctx, b.settings)
-}
-
-func (b *abandonment) storeTenants(ctx context.Context) error {
-	if !b.request.Force {
-		return nil
-	}
-	return b.Cluster.StoreTenants(ctx)
 }
 
 // probeAddresses returns the response from each address, or nil.

@@ -96,16 +96,9 @@ func (r *recovery) sendForcedGroups(ctx context.Context) error {
 	if len(r.forcedGroups) == 0 {
 		return nil
 	}
-	// A survivor may have missed a revocation that only the lost nodes and the bucket have.
-	tenantVersion, err := r.Cluster.ReadTenantVersion(ctx)
-	if err != nil {
-		return err
-	}
 	generation, err := r.Ownership.ReserveGeneration(ctx)
 	for _, node := range r.listAnsweringNodes() {
-		loss := &controllerpb.LostNodes{
-			NodeIds: r.loss.NodeIds, Generation: generation, MinimumTenantVersion: tenantVersion,
-		}
+		loss := &controllerpb.LostNodes{NodeIds: r.loss.NodeIds, Generation: generation}
 		for _, forced := range r.forcedGroups {
 			if forced.node.Id == node.Id {
 				loss.ForcedGroups = append(loss.ForcedGroups, forced.ForcedGroup)

@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
@@ -77,10 +76,6 @@ type initialization struct {
 // replicas, so a repetition with the same nodes only has to publish the manifests and send the
 // join requests again. Any other repetition starts a new generation.
 func (n *Initializer) Initialize(ctx context.Context, request *pb.InitializeRequest) (*pb.InitializeResponse, error) {
-	if request.RestorePoint != nil {
-		request = proto.CloneOf(request)
-		request.Restore = true
-	}
 	if err := validateInitializeRequest(request); err != nil {
 		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
 	}
@@ -108,9 +103,6 @@ func validateInitializeRequest(request *pb.InitializeRequest) error {
 	case int(request.PartitionCount) > maxInitialPartitionsPerNode*nodeCount:
 		return fmt.Errorf("partition count is %d, expected at most %d for %d nodes",
 			request.PartitionCount, maxInitialPartitionsPerNode*nodeCount, nodeCount)
-	case request.RestorePoint != nil && !request.RestorePoint.GetLastComplete() &&
-		request.RestorePoint.GetAsOfTime() <= 0:
-		return errors.New("restore_point has neither a positive as_of_time nor last_complete")
 	case request.DiscardUnpublished && !request.Restore:
 		return errors.New("--discard-unpublished requires --restore")
 	case request.AllowMissingData && !request.Restore:
@@ -169,7 +161,6 @@ func (i *initialization) run(ctx context.Context) (*pb.InitializeResponse, error
 	return &pb.InitializeResponse{
 		ClusterId: clustermap.FormatID(marker.ClusterID), Generation: marker.Generation,
 		NodeCount: uint32(len(i.nodes)), PartitionCount: uint32(len(plan.Manifests)), Warnings: warnings,
-		RestoredPartitions: plan.RestoredPartitions,
 	}, nil
 }
 
@@ -283,8 +274,7 @@ func (i *initialization) sendJoinRequests(ctx context.Context, clusterID uint64)
 	})
 }
 
-// completeMap gives a new cluster its settings, the newest format version that all of its nodes support, and routing
-// keys if it has no data yet.
+// completeMap gives a new cluster its settings, and the newest format version that all of its nodes support.
 func (i *initialization) completeMap(
 	ctx context.Context, initialMap *clustermap.Map, manifests []*format.Manifest,
 ) error {
@@ -292,40 +282,14 @@ func (i *initialization) completeMap(
 		return cmp.Compare(a.supportedFormatVersion, b.supportedFormatVersion)
 	})
 	hasExtensions := slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
-		return format.GetRunsVersion(manifest.Runs...) >= format.ExtensionsVersion || manifest.HasRoutingKeys
+		return format.GetRunsVersion(manifest.Runs...) >= format.ExtensionsVersion
 	})
 	if hasExtensions && oldest.supportedFormatVersion < uint32(clusterformat.SessionExtensions) {
 		return channel.NewRefusal("node %s supports format version %d, but the bucket's data needs %d; upgrade it",
 			oldest.Address, oldest.supportedFormatVersion, clusterformat.SessionExtensions)
 	}
-	record := initialMap.GetGroup(clustermap.ControllerID)
-	record.ActiveFormatVersion = oldest.supportedFormatVersion
-	if !i.request.Restore && oldest.supportedFormatVersion >= uint32(clusterformat.RoutingKeys) {
-		record.HasRoutingKeys = true
-		for _, manifest := range manifests {
-			manifest.HasRoutingKeys = true
-		}
-	}
-	if err := i.addTenantVersion(ctx, initialMap); err != nil {
-		return err
-	}
+	initialMap.GetGroup(clustermap.ControllerID).ActiveFormatVersion = oldest.supportedFormatVersion
 	return i.addSettings(ctx, initialMap)
-}
-
-// addTenantVersion keeps a restored cluster from serving before it has the bucket's tokens and policies.
-func (i *initialization) addTenantVersion(ctx context.Context, initialMap *clustermap.Map) error {
-	objects, err := bucket.ListTenantObjects(ctx, i.Store)
-	record := initialMap.GetGroup(clustermap.ControllerID)
-	switch record.InitialTenantVersion = objects.GetVersion(); {
-	case err != nil || len(objects) == 0:
-		return err
-	case !i.request.Restore:
-		return channel.NewRefusal("the store holds %s of another cluster; use another bucket or prefix",
-			bucket.TenantPrefix)
-	case record.ActiveFormatVersion < uint32(clusterformat.TenantTable):
-		return channel.NewRefusal("the bucket has tokens or policies, which release 0.4.0 ignores; upgrade every node")
-	}
-	return nil
 }
 
 // addSettings completes a new cluster's map with the settings of the restored cluster, or else with the

@@ -122,7 +122,6 @@ func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64, memberAddres
 	host, result := j.options.Host, sched.NewFuture[struct{}](j.options.Runtime)
 	host.Post(func() {
 		host.Identity().RaiseFormatVersions(prepared, active, host.AfterSync)
-		host.Tenants().RaiseMinimumVersion(plan.ClusterMap.GetGroup(clustermap.ControllerID).GetInitialTenantVersion())
 		host.Identity().SetClusterID(clusterID)
 		if err := j.createPlannedGroups(plan); err != nil {
 			host.Fail(err)

@@ -30,10 +30,6 @@ type Cluster interface {
 	ObserveReports(map[uint64]*controllerpb.NodeReport) (*clustermap.Map, clustermap.Observations)
 	// StoreSettings writes settings to the bucket, unless that has them or a higher revision.
 	StoreSettings(ctx context.Context, settings *pb.ClusterSettings) error
-	// StoreTenants does the same for the newest table of tokens and policies on any node.
-	StoreTenants(ctx context.Context) error
-	// ReadTenantVersion returns the version of that table in the bucket.
-	ReadTenantVersion(ctx context.Context) (uint64, error)
 	// CallLeader repeats an idempotent request to the controller leader.
 	CallLeader(ctx context.Context, request *channel.Message, timeout time.Duration) (*channel.Message, error)
 }

@@ -37,8 +37,7 @@ func NewInitialMap(nodes []*Node, manifests []*format.Manifest) *Map {
 				FirstHash: manifest.FirstHash, LastHash: manifest.LastHash, Depth: manifest.Depth,
 			})))
 	}
-	draft.EditGroup(&Group{FirstHash: ControllerID, LastHash: ControllerID}).HasRoutingKeys =
-		manifests[0].HasRoutingKeys
+	draft.EditGroup(&Group{FirstHash: ControllerID, LastHash: ControllerID})
 	assignments := placement.AssignPartitions(placementNodes, weights)
 	// The controller shares the nodes of the first partition, and so adds no peer.
 	for index, assignment := range append(assignments, assignments[0]) {

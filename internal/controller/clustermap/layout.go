@@ -181,7 +181,6 @@ func (m *Map) GetMemberAddress(member *replicationpb.Member) string {
 func (m *Map) GetRoute(group *Group, leaderID uint64) *pb.Route {
 	route := &pb.Route{
 		FirstHash: group.FirstHash, LastHash: group.LastHash, LeaderAddress: m.GetNode(leaderID).GetAddress(),
-		HasRoutingKeys: m.GetHasRoutingKeys(),
 	}
 	for _, member := range group.Membership.GetMembers() {
 		address := m.GetMemberAddress(member)

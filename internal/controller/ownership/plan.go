@@ -10,7 +10,6 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
-	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // Plan is a decoded and validated controllerpb.BootstrapPlan.
@@ -20,8 +19,6 @@ type Plan struct {
 	oldClusters []*clusterRecord
 	originID    uint64
 	Warnings    []string
-	// RestoredPartitions is empty unless the request had a restore point.
-	RestoredPartitions []*pb.RestoredPartition
 	// OutdatedSessionIDs is not stored, because no erasure reaches a plan.
 	OutdatedSessionIDs []string
 }
@@ -29,7 +26,7 @@ type Plan struct {
 func (p *Plan) encode() []byte {
 	return clustermap.EncodeRecord(&controllerpb.BootstrapPlan{
 		Map: p.ClusterMap.GetUpdate(0, 0), Manifests: p.Manifests, Predecessors: p.oldClusters,
-		Warnings: p.Warnings, OriginId: p.originID, RestoredPartitions: p.RestoredPartitions,
+		Warnings: p.Warnings, OriginId: p.originID,
 	})
 }
 
@@ -47,7 +44,7 @@ func decodePlan(data []byte) (*Plan, error) {
 	}
 	return &Plan{
 		ClusterMap: clusterMap, Manifests: stored.Manifests, oldClusters: stored.Predecessors,
-		Warnings: stored.Warnings, originID: stored.OriginId, RestoredPartitions: stored.RestoredPartitions,
+		Warnings: stored.Warnings, originID: stored.OriginId,
 	}, nil
 }
 

@@ -13,9 +13,6 @@ import (
 
 // checkSettings refuses corrupt settings, or warns of them if the request allows missing data.
 func (t *takeover) checkSettings(ctx context.Context) error {
-	if err := t.checkTenants(ctx); err != nil {
-		return err
-	}
 	_, err := bucket.ReadSettings(ctx, t.runtime, t.store)
 	if !errors.Is(err, format.ErrCorrupt) {
 		return err
@@ -27,39 +24,6 @@ func (t *takeover) checkSettings(ctx context.Context) error {
 	t.warnings = append(t.warnings, fmt.Sprintf("The cluster has the default settings (%v). Check them with "+
 		"qcommit settings.", err))
 	return nil
-}
-
-// checkTenants is checkSettings for the tokens and policies.
-func (t *takeover) checkTenants(ctx context.Context) error {
-	_, isOutdated, err := bucket.ReadLastCompleteTenantTable(ctx, t.store)
-	if isOutdated && !t.Request.RestorePoint.GetLastComplete() {
-		_, err = bucket.ReadTenantTable(ctx, t.store)
-	}
-	if !errors.Is(err, format.ErrCorrupt) {
-		return err
-	}
-	if !t.Request.AllowMissingData {
-		return channel.NewRefusal("the store is incomplete: %v; copy it back, or pass --allow-missing-data to "+
-			"restore without issued tokens and without policies", err)
-	}
-	t.warnings = append(t.warnings, fmt.Sprintf("The cluster has no issued tokens and no policies (%v).", err))
-	return nil
-}
-
-// publishLastCompleteTenants follows the fence. It makes the table that checkTenants has accepted the newest.
-func (t *takeover) publishLastCompleteTenants(ctx context.Context) error {
-	if !t.Request.RestorePoint.GetLastComplete() {
-		return nil
-	}
-	table, isOutdated, err := bucket.ReadLastCompleteTenantTable(ctx, t.store)
-	if errors.Is(err, format.ErrCorrupt) && t.Request.AllowMissingData {
-		return nil
-	} else if err != nil || !isOutdated {
-		return err
-	}
-	t.warnings = append(t.warnings, "The last changes of the tokens and policies are incomplete in the store, and "+
-		"are lost. Repeat the recent revocations and holds.")
-	return bucket.WriteTenantBatch(ctx, t.runtime, t.store, table.GetSnapshot())
 }
 
 // checkBackupRestoreIsFinished has no override, because the partitions that the store lacks are not lost.

@@ -59,11 +59,6 @@ type takeover struct {
 	// isChecked holds the manifests whose objects are known to exist.
 	isChecked  map[format.ManifestID]bool
 	indexCheck *bucket.IndexCheck
-	// states is the last selection for Request.RestorePoint, and restored describes the result.
-	states   []bucket.PartitionState
-	restored []*pb.RestoredPartition
-	// routingKeys is the result of checkRoutingKeys for states.
-	routingKeys routingKeyDecision
 	// warnings describes the old nodes that could not be fenced.
 	warnings []string
 }
@@ -89,7 +84,7 @@ func (m *Monitor) TakeOverStore(
 	}()
 	for _, step := range []func(context.Context) error{
 		t.checkSharedStore, t.checkStoreIsUnused, t.claimGeneration, t.recordOrigin, t.writeMarker,
-		t.waitUntilOldClustersStop, t.publishLastCompleteTenants,
+		t.waitUntilOldClustersStop,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, cluster, err

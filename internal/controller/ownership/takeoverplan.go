@@ -43,7 +43,7 @@ func (t *takeover) checkPublishedState(ctx context.Context) error {
 // interrupted flush leaves the same bucket, so the flag that continues is separate from --allow-missing-data, which
 // would then be passed routinely.
 func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*format.Manifest) error {
-	if t.Request.AllowMissingData || t.Request.RestorePoint != nil {
+	if t.Request.AllowMissingData {
 		return nil
 	}
 	_, unpublished, err := t.indexCheck.AdoptFlushes(ctx, manifests)
@@ -73,9 +73,6 @@ func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*for
 // loadCompleteManifests returns the published state, if its index files are intact and its data objects
 // exist, or if the request allows missing data.
 func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifest, error) {
-	if err := t.selectRestorePoint(ctx); err != nil {
-		return nil, err
-	}
 	manifests, err := t.indexCheck.LoadManifests(ctx)
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
 		return nil, channel.NewRefusal(
@@ -86,7 +83,7 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 		return nil, fmt.Errorf("read the manifests: %w", err)
 	}
 	if t.Request.AllowMissingData {
-		return manifests, t.checkRoutingKeys(ctx, manifests)
+		return manifests, nil
 	}
 	if damage := t.indexCheck.ListDamage(manifests...); len(damage) > 0 {
 		return nil, channel.NewRefusal("the store is incomplete: %d index files are missing or damaged (%v); %s",
@@ -99,13 +96,11 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 			t.isChecked[id] = true
 		}
 	}
-	missing, err := describeMissingObjects(bucket.FindLostObjects(ctx, t.runtime, t.indexCheck.GetStore(), unchecked))
+	missing, err := describeMissingObjects(bucket.FindLostObjects(ctx, t.runtime, t.store, unchecked))
 	if missing != "" {
 		return nil, channel.NewRefusal("the store is incomplete: %s; %s", missing, missingDataAdvice)
-	} else if err != nil {
-		return nil, err
 	}
-	return manifests, t.checkRoutingKeys(ctx, manifests)
+	return manifests, err
 }
 
 // describeMissingObjects takes the result of a check, and returns "" if no data object is missing.
@@ -174,20 +169,14 @@ func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, []bu
 	if err != nil {
 		return nil, nil, err
 	}
-	var unpublished []bucket.UnpublishedChanges
-	if t.Request.RestorePoint.GetAsOfTime() == 0 {
-		if manifests, unpublished, err = t.indexCheck.AdoptFlushes(ctx, manifests); err != nil {
-			return nil, nil, fmt.Errorf("search for unpublished flushes: %w", err)
-		}
+	manifests, unpublished, err := t.indexCheck.AdoptFlushes(ctx, manifests)
+	if err != nil {
+		return nil, nil, fmt.Errorf("search for unpublished flushes: %w", err)
 	}
-	if t.Request.RestorePoint != nil {
-		manifests, err = t.buildRewoundManifests(manifests)
-	} else {
-		manifests, err = bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
-	}
+	manifests, err = bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
 	for _, manifest := range manifests {
-		if t.previous.GetOwner().ClusterID == 0 || t.Request.RestorePoint.GetAsOfTime() != 0 {
-			manifest.ClockSamples = nil // Only the wall clock has measured the time in a backup or in the history.
+		if t.previous.GetOwner().ClusterID == 0 {
+			manifest.ClockSamples = nil // Only the wall clock has measured the time spent in a backup.
 		} else {
 			// Any session may have a newer commit on the disks of the replaced cluster, which import can still add.
 			format.SuspendExpiry(manifest)
@@ -217,10 +206,9 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	format.UnifyRoutingKeys(manifests, t.routingKeys == routingKeysKept)
 	plan := &Plan{ClusterMap: clustermap.NewInitialMap(t.Nodes, manifests)}
 	if t.Request.Restore {
-		plan.originID, plan.RestoredPartitions = t.previous.GetOriginID(), t.restored
+		plan.originID = t.previous.GetOriginID()
 	}
 	if err := t.CompleteMap(ctx, plan.ClusterMap, manifests); err != nil {
 		return nil, err
@@ -233,9 +221,6 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 		}
 	}
 	reportUnpublishedChanges(unpublished, plan)
-	if t.routingKeys == routingKeysDropped && !manifests[0].HasRoutingKeys {
-		plan.Warnings = append(plan.Warnings, droppedRoutingKeysWarning)
-	}
 	plan.Warnings = slices.Concat(plan.Warnings, quarantineWarnings, t.warnings)
 	for _, manifest := range manifests {
 		plan.Manifests = append(plan.Manifests, format.EncodeManifest(manifest))

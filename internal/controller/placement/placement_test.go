@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 // model executes every planned move at once.
@@ -306,29 +304,5 @@ func TestBalancingSkipsImpairedAndFailedDestinations(t *testing.T) {
 	moves := newSpareLayout(5, []int{3}, nil).PlanBalancing()
 	if len(moves) != 1 || !slices.Contains(moves[0].Replicas[:], 4) {
 		t.Errorf("the moves are %+v, expected one to node 4", moves)
-	}
-}
-
-func TestHotRoutingKeyIsDivided(t *testing.T) {
-	const keyWidth, keyLoad = 1.0 / (1 << keyspace.RoutingKeyBits), 80_000
-	for _, nodeCount := range []int{3, 30, 500} {
-		count := GetPartitionCount(nodeCount)
-		ranges := slices.Repeat([]Range{{Width: 1 / float64(count), CanSplit: true}}, count)
-		ranges[0].RequestsPerSecond = keyLoad
-		for splits := []int{}; splits != nil; splits = PlanSplits(ranges, nodeCount) {
-			for _, index := range splits {
-				ranges[index].Width /= 2
-				half := Range{Width: ranges[index].Width, CanSplit: true}
-				if half.Width < keyWidth {
-					ranges[index].RequestsPerSecond /= 2
-					half.RequestsPerSecond = ranges[index].RequestsPerSecond
-				}
-				ranges = append(ranges, half)
-			}
-		}
-		if ranges[0].RequestsPerSecond > hotKeyLoad || len(ranges) > count+keyspace.RoutingKeyBits {
-			t.Errorf("%d nodes have %d partitions, and %v requests/s in one",
-				nodeCount, len(ranges), ranges[0].RequestsPerSecond)
-		}
 	}
 }

@@ -3,8 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-
-	"github.com/qcommit/qcommit/internal/keyspace"
 )
 
 const (
@@ -21,9 +19,6 @@ const (
 	maxShare = 1.5
 	// minimumSplitWidth, divided by that count, ends the splitting around a few hot sessions.
 	minimumSplitWidth = 0.3
-	// Above hotKeyLoad, splitting continues below that width, because the sessions of a routing key share a narrow
-	// range. Each split halves its partition, so reaching the key takes up to keyspace.RoutingKeyBits more partitions.
-	hotKeyLoad = busyLoad / 4
 	// With maxPartitionsPerNode, the loss of a node adds a quarter to the load of four others. Each active
 	// partition costs store calls, so a cluster has several per node only up to partitionBudget in all.
 	maxPartitionsPerNode, partitionBudget = 4, 500
@@ -101,11 +96,9 @@ func PlanSplits(ranges []Range, nodeCount int) []int {
 		r, partitionCount := ranges[index], len(ranges)+splittingCount+len(splits)
 		isTooWide := r.Width*scale > maxShare || partitionCount < intendedCount && r.Width*scale > 1
 		// Each active partition costs store calls, which bounds the partitions that load can create.
-		surplusCount := partitionCount - intendedCount - nodeCount/4
-		isTooBusy := weights[index]*scale > maxShare && r.getLoad() > minimumSplitLoad && !r.IsLoadIndivisible
-		maySplit := r.Width*scale > minimumSplitWidth && surplusCount < 8 ||
-			r.getLoad() > hotKeyLoad && surplusCount < 8+keyspace.RoutingKeyBits
-		if isTooWide || isTooBusy && maySplit {
+		isTooBusy := weights[index]*scale > maxShare && r.getLoad() > minimumSplitLoad && !r.IsLoadIndivisible &&
+			r.Width*scale > minimumSplitWidth && partitionCount < intendedCount+nodeCount/4+8
+		if isTooWide || isTooBusy {
 			splits = append(splits, index)
 		}
 	}

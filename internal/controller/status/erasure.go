@@ -65,7 +65,7 @@ func (f findings) inspectErasures(input Input) {
 	isOverdue := func(ageMs int64) bool { return overdueAge > 0 && toDuration(ageMs) > overdueAge }
 	for _, group := range input.Map.GetPartitions() {
 		leader := input.Observations.GetLeaderReport(group)
-		ageMs := max(leader.GetUsage().GetOldestPendingErasureAgeMs(), leader.GetHistoryErasureAgeMs())
+		ageMs := leader.GetUsage().GetOldestPendingErasureAgeMs()
 		if leader.GetHasAncestorObjects() {
 			ageMs = max(ageMs, getAgeMs(group.PendingErasureTime, input.Now))
 		}

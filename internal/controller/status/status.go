@@ -48,7 +48,6 @@ type Input struct {
 func BuildStatus(input Input) *pb.ClusterStatus {
 	status := &pb.ClusterStatus{ClusterId: clustermap.FormatID(input.ClusterID), Total: &pb.PartitionUsage{}}
 	preparedVersion, activeVersion := input.Map.GetFormatVersions()
-	status.HasRoutingKeys = input.Map.GetHasRoutingKeys()
 	status.FormatVersion, status.IsFinalizing = uint32(activeVersion), preparedVersion > activeVersion
 	for _, group := range input.Map.Groups {
 		partition := buildPartition(input, group)
@@ -116,7 +115,6 @@ func buildPartition(input Input, group *clustermap.Group) *pb.PartitionStatus {
 	if report := input.Observations.GetLeaderReport(group); report != nil {
 		partition.LeaderAddress = input.Map.GetRoute(group, report.LeaderNodeId).LeaderAddress
 		addUsage(partition.Usage, report.Usage)
-		addUsage(partition.Usage, &pb.PartitionUsage{OldestPendingErasureAgeMs: report.HistoryErasureAgeMs})
 		partition.Damage = report.Damage
 	}
 	for _, member := range group.Membership.GetMembers() {

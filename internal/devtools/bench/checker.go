@@ -23,8 +23,6 @@ type historyChecker struct {
 	sums        blockSums
 	seenUnknown map[uint64]bool
 	violation   error
-	// prefetchSum keeps the compiler from removing the prefetching loads.
-	prefetchSum byte
 }
 
 func (r *Run) newHistoryChecker(session *session, isFinal bool) *historyChecker {
@@ -41,7 +39,6 @@ func (c *historyChecker) addMessages(firstIndex, version uint64, messages [][]by
 			firstIndex, version, c.nextIndex, c.version)
 	}
 	c.version = version
-	c.prefetchSum += c.run.codec.prefetchContents(c.session.hash, messages)
 	for _, message := range messages {
 		if c.violation != nil {
 			return

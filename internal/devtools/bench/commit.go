@@ -103,7 +103,7 @@ func (c *pendingCommit) sendRequest() {
 	}
 	builder := run.builderPool.Get().(*commitBuilder)
 	c.request.Messages = builder.buildMessages(run.codec, c.session.hash, c.key, sizes)
-	c.session.selectToken(c.client).CommitAsync(context.Background(), &c.request, c.callback)
+	c.client.CommitAsync(context.Background(), &c.request, c.callback)
 	run.builderPool.Put(builder)
 }
 
@@ -166,7 +166,7 @@ func (r *Run) startDeleteLocked(connection *client.Client, session *session) {
 	request := &client.DeleteRequest{SessionId: session.id, ExpectedVersion: new(session.version)}
 	scheduledTime := r.getOffset()
 	r.requests.Go(func() {
-		response, err := session.selectToken(connection).Delete(context.Background(), request)
+		response, err := connection.Delete(context.Background(), request)
 		r.recorder.recordRequest(deleteRequest, scheduledTime, r.getOffset(), err)
 		r.reportViolation(session, "delete", checkWriteError(err))
 		if err == nil && !response.Deleted {

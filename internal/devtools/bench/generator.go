@@ -157,11 +157,11 @@ func (g *generator) sendCommit(scheduledTime time.Duration, slotIndex int, sende
 	commit.submitAndUnlock()
 }
 
-// sendRead draws the session of a tail read or a sidebar by its commit rate, and others uniformly.
+// sendRead reads the tail of a session in proportion to its commit rate, and draws others uniformly.
 func (g *generator) sendRead(kind latencyKind, scheduledTime time.Duration) {
 	for range readDrawCount {
 		slotIndex := g.random.IntN(g.run.table.slotCount)
-		if kind == tailRead || kind == listRequest && g.run.table.userIndexes != nil {
+		if kind == tailRead {
 			slotIndex = g.run.slotDistribution.drawSlot(g.random)
 		}
 		session := g.lockSession(slotIndex, scheduledTime)

@@ -138,8 +138,8 @@ func (c *messageCodec) appendMessage(destination []byte, sessionHash uint64, tag
 	return append(append(header, content...), suffix...)
 }
 
-// parseTag returns false if message cannot be a result of appendMessage.
-func (c *messageCodec) parseTag(message []byte) (tag messageTag, isValid bool) {
+// verifyMessage returns the tag of message, and whether every byte is as appendMessage wrote it.
+func (c *messageCodec) verifyMessage(sessionHash uint64, message []byte) (tag messageTag, isValid bool) {
 	if len(message) < minMessageSize || len(message) > maxMessageSize {
 		return tag, false
 	}
@@ -149,33 +149,7 @@ func (c *messageCodec) parseTag(message []byte) (tag messageTag, isValid bool) {
 	} else if _, err := hex.Decode(encodedTag[:], message[len(textPrefix):][:2*tagSize]); err != nil {
 		return tag, false
 	}
-	return messageTag{binary.LittleEndian.Uint64(encodedTag[:]) * keyInverse, encodedTag[8], encodedTag[9]}, true
-}
-
-// prefetchContents overlaps the cache misses of the first messages, which verifyMessage would take one after another.
-func (c *messageCodec) prefetchContents(sessionHash uint64, messages [][]byte) (sum byte) {
-	contents := make([][]byte, 0, tailReadLength)
-	for _, message := range messages[:min(len(messages), cap(contents))] {
-		if tag, isValid := c.parseTag(message); isValid {
-			contents = append(contents, c.selectContent(sessionHash, tag, len(message)))
-		}
-	}
-	for _, content := range contents {
-		sum += loadContent(content)
-	}
-	return sum
-}
-
-// loadContent reads most cache lines of a typical message.
-func loadContent(content []byte) byte {
-	return content[0] + content[len(content)/4] + content[len(content)/2] + content[len(content)*3/4]
-}
-
-// verifyMessage returns the tag of message, and whether every byte is as appendMessage wrote it.
-func (c *messageCodec) verifyMessage(sessionHash uint64, message []byte) (tag messageTag, isValid bool) {
-	if tag, isValid = c.parseTag(message); !isValid {
-		return tag, false
-	}
+	tag = messageTag{binary.LittleEndian.Uint64(encodedTag[:]) * keyInverse, encodedTag[8], encodedTag[9]}
 	var buffer [minMessageSize]byte
 	header, content, suffix := c.appendHeader(buffer[:0], sessionHash, tag, len(message))
 	return tag, tag.position < tag.count && bytes.HasPrefix(message, header) &&
@@ -196,7 +170,7 @@ func (b *commitBuilder) buildMessages(codec *messageCodec, sessionHash, commitKe
 	// These loads overlap the messages' cache misses, which the copies would take one after another.
 	for position, size := range sizes {
 		content := codec.selectContent(sessionHash, messageTag{commitKey, uint8(position), uint8(len(sizes))}, size)
-		b.prefetchSum += loadContent(content)
+		b.prefetchSum += content[0] + content[size/4] + content[size/2] + content[size*3/4]
 	}
 	for position, size := range sizes {
 		b.buffer = codec.appendMessage(b.buffer, sessionHash, messageTag{commitKey, uint8(position), uint8(len(sizes))},

@@ -45,8 +45,6 @@ type Options struct {
 	MetricsURLs []string
 	// HTTPURLs are the nodes' base URLs, at which the browsers of a stream workload connect.
 	HTTPURLs []string
-	// Tenants, unless it is empty, divides the sessions. Their IDs then start with a tenant's prefix.
-	Tenants []Tenant
 	// StreamService, unless it is nil, receives a stream workload instead of a cluster.
 	StreamService StreamService
 

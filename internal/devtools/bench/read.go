@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/client"
@@ -15,34 +14,8 @@ import (
 const (
 	tailReadLength = 20
 	// maxReadsInFlight bounds the goroutines of reads.
-	maxReadsInFlight   = 50_000
-	maxIdleReaderCount = 16
+	maxReadsInFlight = 50_000
 )
-
-// taskPool reuses goroutines, because a new one would grow its stack three times during a read.
-type taskPool struct {
-	// tasks has no buffer, so a send succeeds only while a goroutine is idle.
-	tasks     chan func()
-	idleCount atomic.Int64
-}
-
-func (p *taskPool) runTask(task func()) {
-	select {
-	case p.tasks <- task:
-	default:
-		go p.runWorker(task)
-	}
-}
-
-func (p *taskPool) runWorker(task func()) {
-	for task != nil {
-		task()
-		if task = nil; p.idleCount.Add(1) <= maxIdleReaderCount {
-			task = <-p.tasks
-		}
-		p.idleCount.Add(-1)
-	}
-}
 
 // startRead runs a read or a list in the background.
 func (r *Run) startRead(kind latencyKind, connection *client.Client, session *session, scheduledTime time.Duration) {
@@ -50,16 +23,11 @@ func (r *Run) startRead(kind latencyKind, connection *client.Client, session *se
 		r.recorder.recordRequest(kind, scheduledTime, scheduledTime, errOverloaded)
 		return
 	}
-	connection = session.selectToken(connection)
 	r.backgroundCount.Add(1)
-	r.requests.Add(1)
-	r.readers.runTask(func() {
-		defer r.requests.Done()
+	r.requests.Go(func() {
 		defer r.backgroundCount.Add(-1)
 		var violation, err error
-		if kind == listRequest && r.table.userIndexes != nil {
-			violation, err = listSidebar(connection, session)
-		} else if kind == listRequest {
+		if kind == listRequest {
 			violation, err = listSessions(connection, session)
 		} else {
 			request := &client.ReadRequest{SessionId: session.id}

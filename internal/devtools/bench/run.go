@@ -47,7 +47,6 @@ type Run struct {
 	// requests counts the incomplete requests, and backgroundCount those with a goroutine of their own.
 	requests        sync.WaitGroup
 	backgroundCount atomic.Int64
-	readers         taskPool
 
 	readVerification, exportVerification Verification
 	totals                               MessageCounts
@@ -119,8 +118,6 @@ func (r *Run) Generate(ctx context.Context) error {
 		startTime = startTime.Add(delay) // This keeps the monotonic reading.
 	}
 	r.startTime.Store(new(startTime.Add(r.options.Warmup)))
-	r.readers.tasks = make(chan func())
-	defer close(r.readers.tasks)
 	generatorErrors := make([]error, r.options.getGeneratorCount())
 	var generators sync.WaitGroup
 	for index := range generatorErrors {

@@ -41,10 +41,9 @@ func (b blockSums) getSum(blockIndex int) blockSum {
 
 // sessionFloor is what every request that starts from now on must see.
 type sessionFloor struct {
-	// version, nextIndex, commitKey and commitTime belong to the acknowledged commit with the highest version.
+	// version, nextIndex and commitKey belong to the acknowledged commit with the highest version.
 	version, nextIndex, commitKey uint64
 	firstIndex                    uint64
-	commitTime                    int64
 	// rewriteCount increases when a delete or a history replacement starts, and again when it ends.
 	rewriteCount uint32
 }
@@ -53,8 +52,6 @@ type sessionFloor struct {
 type session struct {
 	id   string
 	hash uint64
-	// token is empty, or that of the session's tenant.
-	token string
 	// isShared is set if other processes or runs may write to the session.
 	isShared                  bool
 	isTrimmed, isDeletedAtEnd bool
@@ -125,7 +122,7 @@ func (s *session) addAcknowledgmentLocked(commit *pendingCommit, response *clien
 	if response.Version > s.version {
 		s.version = response.Version
 		s.nextIndex = response.NextIndex
-		s.commitKey, s.commitTime = commit.key, response.CommitTime
+		s.commitKey = commit.key
 		s.lastClient = commit.client
 	}
 	return nil

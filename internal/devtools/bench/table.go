@@ -32,8 +32,6 @@ type sessionTable struct {
 	workload *workload
 	prefix   string
 	slots    []slot
-	// userIndexes is nil, or has the user of each slot.
-	userIndexes []int32
 	// slotCount is the number of slots to draw from. Those from firstPrivateSlot on belong to one
 	// process each, because deletes and history replacements need a single writer.
 	slotCount, firstPrivateSlot int
@@ -64,10 +62,6 @@ func newSessionTable(options *Options, workload *workload) *sessionTable {
 		table.firstPrivateSlot = table.firstDeletedSlot
 	}
 	table.slots = make([]slot, table.slotCount+options.ProcessCount)
-	if workload.userSize.mean > 0 {
-		table.prefix = "{" + table.prefix
-		table.userIndexes = assignUsers(len(table.slots), workload.userSize, options.Seed)
-	}
 	return table
 }
 
@@ -106,10 +100,7 @@ func (t *sessionTable) lockSession(slotIndex int, offset time.Duration) (current
 			deletable = previous
 		}
 	}
-	tenant := t.getTenant(slotIndex)
-	current = newSession(fmt.Sprintf("%s%s%07d-%d", tenant.Prefix, t.getSlotPrefix(slotIndex), slotIndex, generation),
-		&slot.mutex)
-	current.token = tenant.Token
+	current = newSession(fmt.Sprintf("%s%07d-%d", t.prefix, slotIndex, generation), &slot.mutex)
 	current.isShared = !isPrivate && t.options.ProcessCount > 1
 	current.isTrimmed = t.workload.hasRemovals &&
 		mixHash(uint64(slotIndex), uint64(generation)+1)%trimmedSessionDivisor == 0

@@ -3,16 +3,12 @@ package bench
 import (
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// preciseTimer sleeps on a timer of the Go runtime, which checks those between any two goroutines and runs the woken
-// one first. A goroutine that waits for a descriptor would instead queue behind a whole round of responses.
-//
-// An idle runtime rounds its sleep up to a millisecond, which would add to every latency. So a timerfd, which is in the
-// runtime's poller but never read, ends that sleep.
+// preciseTimer sleeps on a timerfd. An idle Go runtime rounds time.Sleep up to a millisecond, which
+// would add to every latency, and nanosleep would keep the goroutine's processor from other work.
 type preciseTimer struct {
 	descriptor int
 	file       *os.File
@@ -28,15 +24,13 @@ func newPreciseTimer() (*preciseTimer, error) {
 
 // Sleep blocks for a positive duration.
 func (t *preciseTimer) Sleep(duration time.Duration) error {
-	endTime, setting := time.Now().Add(duration), unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
-	// A raw system call does not wake the runtime's monitor thread.
-	_, _, errno := unix.RawSyscall6(
-		unix.SYS_TIMERFD_SETTIME, uintptr(t.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	if errno != 0 {
-		return os.NewSyscallError("timerfd_settime", errno)
+	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))},
+		nil); err != nil {
+		return os.NewSyscallError("timerfd_settime", err)
 	}
-	time.Sleep(time.Until(endTime))
-	return nil
+	var expirationCount [8]byte
+	_, err := t.file.Read(expirationCount[:])
+	return err
 }
 
 // Close releases the timer.

@@ -27,10 +27,6 @@ type workload struct {
 	storedCommitShare                                      float64
 	tailReadShare, fullReadShare, coldReadShare, listShare float64
 
-	// userSize, unless it is zero, is the number of slots of each user, whose routing key is in their session IDs.
-	// The lists are then those of a user's most recent sessions.
-	userSize logNormal
-
 	// rateSpread is the log-normal sigma of the sessions' rates. On top of that, hotShare of the
 	// commits follow a Zipf distribution, limited to hotRateLimit commits per second and session.
 	rateSpread, hotShare, hotRateLimit float64
@@ -78,13 +74,6 @@ func newFleetWorkload() workload {
 	return fleet
 }
 
-// newSidebarWorkload returns fleet with users, who list their most recent sessions once per three commits.
-func newSidebarWorkload() workload {
-	sidebar := newFleetWorkload()
-	sidebar.userSize, sidebar.listShare = logNormal{1, 20, 1}, 1.0/3
-	return sidebar
-}
-
 // newTurnsWorkload returns fleet as agents send it. Its only tail reads are those that start a turn.
 func newTurnsWorkload() workload {
 	turns := newFleetWorkload()
@@ -105,7 +94,6 @@ func (w *workload) getTurnReadShare() float64 {
 var workloads = map[string]workload{
 	"remnant": remnantWorkload,
 	"fleet":   newFleetWorkload(),
-	"sidebar": newSidebarWorkload(),
 	"turns":   newTurnsWorkload(),
 
 	"streams":          newStreamWorkload(400_000, false, 0),
@@ -177,13 +165,8 @@ func (d logNormal) buildTable(maximum float64) *quantileTable {
 
 func (t *quantileTable) drawValue(hash uint64) int { return int(t[hash%uint64(len(t))]) }
 
-// slotDistribution has the rates of the session slots, hottest first.
-type slotDistribution struct {
-	cumulativeRates []float64
-	// firstSlots has the first slot of each of as many equal parts of the total rate. It replaces a binary search, most
-	// of whose steps would miss the cache.
-	firstSlots []int32
-}
+// slotDistribution holds the cumulative rates of the session slots, hottest first.
+type slotDistribution []float64
 
 func (w *workload) buildSlotDistribution(slotCount int, totalRate float64, seed uint64) slotDistribution {
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -203,20 +186,11 @@ func (w *workload) buildSlotDistribution(slotCount int, totalRate float64, seed 
 			baseRate+hotRate
 		rates[slot] = cumulativeRate
 	}
-	firstSlots := make([]int32, slotCount)
-	for index := range firstSlots {
-		firstSlots[index] = int32(sort.SearchFloat64s(rates, float64(index)/float64(slotCount)*cumulativeRate))
-	}
-	return slotDistribution{rates, firstSlots}
+	return rates
 }
 
-func (d *slotDistribution) drawSlot(random *rand.Rand) int {
-	rates, share := d.cumulativeRates, random.Float64()
-	slot := int(d.firstSlots[int(share*float64(len(rates)))])
-	for slot < len(rates)-1 && rates[slot] < share*rates[len(rates)-1] {
-		slot++
-	}
-	return slot
+func (d slotDistribution) drawSlot(random *rand.Rand) int {
+	return min(len(d)-1, sort.SearchFloat64s(d, random.Float64()*d[len(d)-1]))
 }
 
 // getRateFactor returns the ratio of the rate at offset to the mean rate. All processes burst together.

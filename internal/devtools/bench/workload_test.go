@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -83,21 +82,9 @@ func TestRemnantHasSpecifiedMeans(t *testing.T) {
 
 func TestAppendLimitsSessionRates(t *testing.T) {
 	w := workloads["append"]
-	rates := w.buildSlotDistribution(60_000, 300_000, 1).cumulativeRates
+	rates := w.buildSlotDistribution(60_000, 300_000, 1)
 	requireNear(t, "hottest session's rate", rates[0], 100, 1e-6)
 	requireNear(t, "total rate", rates[len(rates)-1], 300_000, 1e-6)
-}
-
-func TestSlotsAreDrawnByTheirRates(t *testing.T) {
-	w := workloads["fleet"]
-	distribution := w.buildSlotDistribution(60_000, 30_000, 1)
-	rates, random, sameRandom := distribution.cumulativeRates, rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(1, 2))
-	for range 100_000 {
-		expected, _ := slices.BinarySearch(rates, sameRandom.Float64()*rates[len(rates)-1])
-		if actual := distribution.drawSlot(random); actual != expected {
-			t.Fatalf("slot = %d; expected %d", actual, expected)
-		}
-	}
 }
 
 func TestHistogramQuantiles(t *testing.T) {

@@ -31,14 +31,13 @@ type Cluster struct {
 	// pushMutex keeps the pushes in order, and is acquired first.
 	pushMutex sync.Mutex
 	// mutex guards the fields below.
-	mutex            sync.Mutex
-	identity         Identity
-	state            state
-	routes           []*pb.Route
-	interceptor      Interceptor
-	token            string
-	ignoresWatches   bool
-	lacksRoutingKeys bool
+	mutex          sync.Mutex
+	identity       Identity
+	state          state
+	routes         []*pb.Route
+	interceptor    Interceptor
+	token          string
+	ignoresWatches bool
 	// traffic is nil before RecordTraffic.
 	traffic *Traffic
 }
@@ -85,20 +84,10 @@ func (c *Cluster) SetPartitionCount(count int) {
 		first := uint64(index) * width
 		c.routes = append(c.routes, &pb.Route{
 			FirstHash: first, LastHash: first + width - 1, Addresses: c.Addresses,
-			LeaderAddress: c.Addresses[index%NodeCount], HasRoutingKeys: !c.lacksRoutingKeys,
+			LeaderAddress: c.Addresses[index%NodeCount],
 		})
 	}
 	c.routes[count-1].LastHash = math.MaxUint64
-}
-
-// SetRoutingKeys changes the scheme, which starts with routing keys as in a new cluster.
-func (c *Cluster) SetRoutingKeys(hasRoutingKeys bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lacksRoutingKeys = !hasRoutingKeys
-	for _, route := range c.routes {
-		route.HasRoutingKeys = hasRoutingKeys
-	}
 }
 
 // SetLeader makes a node lead every partition. A negative nodeIndex leaves them without a leader.

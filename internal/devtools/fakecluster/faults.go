@@ -1,10 +1,6 @@
 package fakecluster
 
-import (
-	"math"
-
-	pb "github.com/qcommit/qcommit/proto/qcommitv1"
-)
+import pb "github.com/qcommit/qcommit/proto/qcommitv1"
 
 // Kill closes the listener and the connections of a node.
 func (c *Cluster) Kill(nodeIndex int) { c.nodes[nodeIndex].stop() }
@@ -30,17 +26,11 @@ func (c *Cluster) HoldRequests(nodeIndex int) {
 // ReleaseRequests answers the requests that a node has held.
 func (c *Cluster) ReleaseRequests(nodeIndex int) {
 	c.update(func() { c.nodes[nodeIndex].isHolding = false })
-	c.AnswerHeldRequests(nodeIndex, math.MaxInt)
-}
-
-// AnswerHeldRequests answers the oldest maxCount requests that a node has held on each connection.
-func (c *Cluster) AnswerHeldRequests(nodeIndex, maxCount int) {
 	for _, connection := range c.nodes[nodeIndex].getConnections() {
 		var requests []*pb.Request
 		c.update(func() {
 			if !connection.isSilentLocked() {
-				count := min(maxCount, len(connection.heldRequests))
-				requests, connection.heldRequests = connection.heldRequests[:count], connection.heldRequests[count:]
+				requests, connection.heldRequests = connection.heldRequests, nil
 			}
 		})
 		if len(requests) > 0 {

@@ -100,16 +100,15 @@ func (n *node) answerHello(hello *pb.Hello) *pb.ResponseBatch {
 
 func (n *node) execute(request *pb.Request) *pb.Response {
 	sessionID := request.Commit.GetSessionId() + request.Delete.GetSessionId() +
-		request.Read.GetSessionId() + request.Stat.GetSessionId() + request.FlushPartition.GetSessionId()
+		request.Read.GetSessionId() + request.Stat.GetSessionId()
 	hash := request.ListPartition.GetFirstHash() + request.FlushPartition.GetFirstHash()
+	if sessionID != "" {
+		hash = uint64(keyspace.HashSessionID(sessionID))
+	}
 	c := n.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	routes := n.getRoutesLocked()
-	if sessionID != "" {
-		hash = uint64(keyspace.GetScheme(routes).GetRoutingHash(sessionID))
-	}
-	route := routes.FindRoute(hash)
+	route := n.getRoutesLocked().FindRoute(hash)
 	var response *pb.Response
 	if route.LeaderAddress == c.Addresses[n.index] || request.WatchPrefix != nil {
 		response = c.state.execute(request, sessionID, route)

@@ -184,13 +184,13 @@ func (s *session) readPage(request *pb.ReadRequest) *pb.ReadResponse {
 }
 
 func (s *state) listSessions(request *pb.ListPartitionRequest, route *pb.Route) *pb.ListPartitionResponse {
-	response := &pb.ListPartitionResponse{LastHash: route.LastHash, HasRoutingKeys: route.HasRoutingKeys}
+	response := &pb.ListPartitionResponse{LastHash: route.LastHash}
 	var ids []string
 	for id := range s.sessions {
 		if id <= request.AfterSessionId || !strings.HasPrefix(id, request.Prefix) {
 			continue
 		}
-		if keyspace.GetSessionRange(route).ContainsID(id) {
+		if keyspace.GetRange(route).ContainsSession(keyspace.HashSessionID(id)) {
 			ids = append(ids, id)
 		}
 	}

@@ -111,8 +111,7 @@ func (c *connection) getPushLocked(s *subscription) (_ *pb.Push, isEnded bool) {
 		return &pb.Push{WatchPrefix: changes}, false
 	}
 	read, lastPage := s.request.Read, s.lastPage
-	routes := c.node.getRoutesLocked()
-	route := routes.FindRoute(uint64(keyspace.GetScheme(routes).GetRoutingHash(read.SessionId)))
+	route := c.node.getRoutesLocked().FindRoute(uint64(keyspace.HashSessionID(read.SessionId)))
 	response := current.readSession(read)
 	page := response.Read
 	isContinuation := page.RewriteVersion == cmp.Or(lastPage.RewriteVersion, page.RewriteVersion) &&

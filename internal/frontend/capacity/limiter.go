@@ -65,16 +65,13 @@ type Hop struct {
 	Requests, Responses                      MemoryPools
 }
 
-// Limiter divides all of a node's capacity for requests. docs/overload.md lists the shares of it.
+// Limiter divides all of a node's capacity for requests. docs/api.md lists what a token and a connection get of it.
 type Limiter struct {
 	// A request passes its hops in this order, and may skip any: Entry is for HTTP and unary gRPC, Gateway for the
 	// streams that this node forwards, and Leader for the other streams.
 	Entry, Gateway, Leader *Hop
 	// PrefixDeletes is separate from Hop.Lists, because its requests wait for writes while they hold it.
-	// A request that has listed sessions also holds PrefixDeletePages, which bounds their concurrent deletes.
-	PrefixDeletes, PrefixDeletePages *Pool
-	// UsageCounts is separate too, because its requests may wait for the object store.
-	UsageCounts *Pool
+	PrefixDeletes *Pool
 	// WatchQueues has the pushes and the changes of a prefix that wait for the slow clients of this node.
 	WatchQueues *Pool
 	// No request waits for these pools.
@@ -90,9 +87,7 @@ func NewLimiter(options Options) *Limiter {
 	l := &Limiter{options: options, wakeDispatcher: options.Runtime.NewSignal()}
 	listCount := max(1, options.CoreCount/coresPerList)
 	l.Entry, l.Gateway, l.Leader = l.addHop(clusterListFactor*listCount), l.addHop(listCount), l.addHop(listCount)
-	l.PrefixDeletes = l.addPool("prefix deletes", 32, MaxQueueSize)
-	l.PrefixDeletePages = l.addPool("pages of prefix deletes", 8, MaxQueueSize)
-	l.UsageCounts = l.addPool("counts of usage", 32, MaxQueueSize)
+	l.PrefixDeletes = l.addPool("prefix deletes", 8, MaxQueueSize)
 	l.EventStreams = l.addPool("event streams", options.MaxEventStreamCount, 0)
 	subscriptionMemory := cmp.Or(options.MemoryLimit, defaultMemoryLimit) / subscriptionMemoryDivisor
 	l.Subscriptions = l.addPool("subscriptions", subscriptionMemory, 0)

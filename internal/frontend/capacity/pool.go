@@ -82,18 +82,11 @@ func (p *Pool) recordTokenLocked(token string) {
 	p.lastToken = token
 }
 
-// IsShared reports whether more than one token has recently used the pool, and its requests may overtake waiting ones.
+// IsShared reports whether more than one token has recently used the pool.
 func (p *Pool) IsShared() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.runtime.Elapsed() < p.sharedUntil && !p.queue.IsContended()
-}
-
-// IsContended is admission.Queue.IsContended.
-func (p *Pool) IsContended() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.queue.IsContended()
+	return p.runtime.Elapsed() < p.sharedUntil
 }
 
 // CheckQueue returns nil if request may wait, and otherwise its refusal.

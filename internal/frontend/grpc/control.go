@@ -74,7 +74,7 @@ func getControlAccess(method string) controlAccess {
 		return accessPublic
 	case strings.HasPrefix(method, "/grpc.reflection."):
 		return accessAnyToken
-	case method == pb.Admin_GetStatus_FullMethodName, method == pb.Admin_CheckStop_FullMethodName:
+	case method == pb.Admin_GetStatus_FullMethodName:
 		return accessStatus
 	default:
 		return accessAdmin
@@ -221,25 +221,9 @@ func (c *controlCall) SendMsg(response any) error {
 func (c *controlCall) executeAndAudit(
 	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
-	if err := c.confirmCaller(ctx); err != nil {
-		return nil, err
-	}
 	response, err := handler(ctx, request)
 	if c.access == accessAdmin {
 		c.server.pipeline.Reporter.RecordAdminCall(describeCall(ctx, c.principal), request.(proto.Message), err)
 	}
 	return response, err
-}
-
-// confirmCaller keeps a node that has missed a revocation from passing an admin's call to the controller.
-// Initialization and recovery have no controller to ask.
-func (c *controlCall) confirmCaller(ctx context.Context) error {
-	method, _ := grpc.Method(ctx)
-	if c.access != accessAdmin || c.principal.IsNode() || method == pb.Admin_Initialize_FullMethodName ||
-		method == pb.Admin_Recover_FullMethodName {
-		return nil
-	} else if err := c.server.pipeline.ConfirmTokens(ctx); err != nil {
-		return ConvertError(err)
-	}
-	return c.authorizeCaller()
 }

@@ -18,7 +18,6 @@ var statusCodes = map[pb.ErrorCode]codes.Code{
 	pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT:  codes.Aborted,
 	pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED:  codes.AlreadyExists,
 	pb.ErrorCode_ERROR_CODE_BUFFER_FULL:       codes.ResourceExhausted,
-	pb.ErrorCode_ERROR_CODE_QUOTA_EXCEEDED:    codes.ResourceExhausted,
 	pb.ErrorCode_ERROR_CODE_UNAVAILABLE:       codes.Unavailable,
 	pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE: codes.Unavailable,
 	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:   codes.DeadlineExceeded,

@@ -50,11 +50,6 @@ func NewServer(pipeline *frontend.Pipeline, connections *sockets.Set, admin pb.A
 	return s
 }
 
-// RegisterDiagnostics adds that service, for admins. It must precede Serve.
-func (s *Server) RegisterDiagnostics(service pb.DiagnosticsServer) {
-	pb.RegisterDiagnosticsServer(controlRegistrar{Server: s.grpc, owner: s}, service)
-}
-
 // Serve serves listener and closes it.
 func (s *Server) Serve(listener net.Listener) error {
 	return s.grpc.Serve(boundedListener{s.connections.WrapListener(listener), s.pipeline.Options.StallTimeout})
@@ -112,12 +107,6 @@ func (s *Server) describeSessionsService() *grpc.ServiceDesc {
 			{StreamName: "Stat", Handler: newUnaryHandler[pb.StatRequest](s)},
 			{StreamName: "List", Handler: newUnaryHandler[pb.ListRequest](s)},
 			{StreamName: "Flush", Handler: newUnaryHandler[pb.FlushRequest](s)},
-			{StreamName: "IssueToken", Handler: newUnaryHandler[pb.IssueTokenRequest](s)},
-			{StreamName: "RevokeToken", Handler: newUnaryHandler[pb.RevokeTokenRequest](s)},
-			{StreamName: "ListTokens", Handler: newUnaryHandler[pb.ListTokensRequest](s)},
-			{StreamName: "SetPolicy", Handler: newUnaryHandler[pb.SetPolicyRequest](s)},
-			{StreamName: "GetPolicy", Handler: newUnaryHandler[pb.GetPolicyRequest](s)},
-			{StreamName: "GetUsage", Handler: newUnaryHandler[pb.GetUsageRequest](s)},
 			{StreamName: "GetRoutes", Handler: newUnaryHandler[pb.GetRoutesRequest](s)},
 		},
 	}

@@ -66,28 +66,11 @@ var requestDecoders = map[string]requestDecoder{
 		return request, encodingJSON, decodeObject(body, jsonField{"prefix", &request.Prefix},
 			jsonField{"cursor", &request.Cursor}, jsonField{"dry_run", &request.DryRun})
 	},
-	"set_policy": func(body []byte) (backend.Message, messageEncoding, error) {
-		request := new(pb.SetPolicyRequest)
-		return request, encodingJSON, decodeObject(body, jsonField{"prefix", &request.Prefix},
-			jsonField{"retention_ms", &request.RetentionMs}, jsonField{"read_only", &request.ReadOnly},
-			jsonField{"hold", &request.Hold}, jsonField{"max_bytes", &request.MaxBytes},
-			jsonField{"max_commits_per_s", &request.MaxCommitsPerS},
-			jsonField{"expected_revision", &request.ExpectedRevision})
-	},
-	"get_policy": func(body []byte) (backend.Message, messageEncoding, error) {
-		request := new(pb.GetPolicyRequest)
-		return request, encodingJSON, decodeObject(body, jsonField{"prefix", &request.Prefix})
-	},
-	"get_usage": func(body []byte) (backend.Message, messageEncoding, error) {
-		request := new(pb.GetUsageRequest)
-		return request, encodingJSON, decodeObject(body, jsonField{"prefix", &request.Prefix})
-	},
 	"watch_ticket": func(body []byte) (backend.Message, messageEncoding, error) {
 		request := new(pb.WatchTicketRequest)
 		return request, encodingJSON, decodeObject(body, jsonField{"session_id", &request.SessionId},
 			jsonField{"expires_in_ms", &request.ExpiresInMs})
 	},
-	"issue_token": decodeIssueToken, "revoke_token": decodeRevokeToken, "list_tokens": decodeListTokens,
 	"list": func(body []byte) (backend.Message, messageEncoding, error) {
 		request, orderName := new(pb.ListRequest), "id"
 		err := decodeObject(body, jsonField{"prefix", &request.Prefix},
@@ -275,9 +258,6 @@ func (d objectDecoder) readField(field jsonField) (err error) {
 		*target = uint32(number)
 	case *bool:
 		*target, err = d.readBoolean(field.name)
-	case **bool:
-		*target = new(bool)
-		**target, err = d.readBoolean(field.name)
 	case *[]byte:
 		*target, err = d.readSource()
 	case *[][]byte:

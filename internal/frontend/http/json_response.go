@@ -2,7 +2,6 @@ package http
 
 import (
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"strconv"
 
@@ -46,12 +45,6 @@ func estimateJSONSize(response backend.Message) int { return response.SizeVT()*3
 
 // appendResponse appends the JSON object of response. Only the fields of docs/writers.md are omitted if zero.
 func appendResponse(body []byte, response backend.Message, encoding messageEncoding) ([]byte, error) {
-	switch response := response.(type) {
-	case *pb.Policy:
-		return appendObject(body, messagetext.ConvertPolicy(response))
-	case *pb.Usage:
-		return appendObject(body, messagetext.ConvertUsage(response))
-	}
 	body = append(body, '{')
 	switch response := response.(type) {
 	case *pb.CommitResponse:
@@ -65,8 +58,6 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		body = fmt.Appendf(body, `"matched_count":%d,"deleted_count":%d,"skipped_count":%d,"start_cursor":%s`,
 			response.MatchedCount, response.DeletedCount, response.SkippedCount, quoteJSON(response.StartCursor))
 		body = appendCursor(body, response.Cursor)
-	case *pb.IssueTokenResponse, *pb.RevokeTokenResponse, *pb.ListTokensResponse:
-		return appendTokenResponse(body[:len(body)-1], response)
 	case *pb.WatchTicketResponse:
 		body = fmt.Appendf(body, `"ticket":%s,"expiry_time":"%s"`,
 			quoteJSON(response.Ticket), formatTime(response.ExpiryTime))
@@ -92,11 +83,6 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		body = appendPageFields(body, response)
 	}
 	return append(body, "}\n"...), nil
-}
-
-func appendObject(body []byte, object any) ([]byte, error) {
-	encoded, err := json.Marshal(object)
-	return append(append(body, encoded...), '\n'), err
 }
 
 // appendPageFields runs for each event of a watch, so it avoids package fmt for the usual fields.

@@ -23,7 +23,6 @@ var httpStatuses = map[pb.ErrorCode]int{
 	pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT:  http.StatusConflict,
 	pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED:  http.StatusConflict,
 	pb.ErrorCode_ERROR_CODE_BUFFER_FULL:       http.StatusTooManyRequests,
-	pb.ErrorCode_ERROR_CODE_QUOTA_EXCEEDED:    http.StatusTooManyRequests,
 	pb.ErrorCode_ERROR_CODE_UNAVAILABLE:       http.StatusServiceUnavailable,
 	pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE: http.StatusServiceUnavailable,
 	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:   http.StatusGatewayTimeout,

@@ -92,8 +92,7 @@ func (s *Server) newHTTPRoutes() map[string]httpRoute {
 
 func newUnknownPathError(request *http.Request) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "path %.200q does not exist; the operations are "+
-		"POST /v1/commit, /v1/read, /v1/stat, /v1/delete, /v1/delete_prefix, /v1/list, /v1/flush, "+
-		"/v1/issue_token, /v1/revoke_token, /v1/list_tokens, /v1/set_policy, /v1/get_policy, /v1/get_usage and "+
+		"POST /v1/commit, /v1/read, /v1/stat, /v1/delete, /v1/delete_prefix, /v1/list, /v1/flush and "+
 		"/v1/watch_ticket, and GET /v1/watch", request.URL.Path)
 }
 

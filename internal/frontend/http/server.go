@@ -62,7 +62,7 @@ func NewServer(pipeline *frontend.Pipeline, connections *sockets.Set, options Op
 		ReadTimeout:       pipeline.Options.StallTimeout,
 		WriteTimeout:      pipeline.Options.StallTimeout,
 		IdleTimeout:       timeouts.IdleClientConnection,
-		MaxHeaderBytes:    sockets.MaxHTTPHeaderSize,
+		MaxHeaderBytes:    sockets.MaxHeaderSize,
 		// Failed TLS handshakes are logged here, and any remote host can cause them.
 		ErrorLog: slog.NewLogLogger(pipeline.Options.Logger.Handler(), slog.LevelDebug),
 	}

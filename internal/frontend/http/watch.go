@@ -52,8 +52,7 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request, _
 	}
 	stream := &eventStream{watchQuery: query, server: s, writer: writer, request: request}
 	stream.connection = getConnection(request.Context())
-	denial := stream.authorizeCaller()
-	if denial != nil && denial.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+	if denial := stream.authorizeCaller(); denial != nil {
 		s.recordFailure(stream.principal, request, request.URL.Path, denial)
 		s.writeError(writer, request, denial, 0)
 		return nil
@@ -61,11 +60,7 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request, _
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store, no-transform")
 	writer.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx buffers the events.
-	switch {
-	case request.Method == http.MethodHead:
-	case denial != nil:
-		stream.sendFinalEvent(denial)
-	default:
+	if request.Method != http.MethodHead {
 		stream.sendFinalEvent(stream.sendPages())
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 )
 
 func (e *eventStream) sendPrefixPages(ctx context.Context) error {
-	feed, err := e.server.pipeline.NewPrefixFeed(e.principal.Name, e.principal, e.prefix)
+	feed, err := e.server.pipeline.NewPrefixFeed(e.principal.Name, e.prefix)
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,6 @@ const pageSessionCount = 1000
 // Cluster executes requests on any partition, and retries them. A router.Router implements it.
 type Cluster interface {
 	FetchVersionBounds(ctx context.Context, prefix string) (backend.VersionBounds, error)
-	// GetScheme is current once List has returned a session with a routing key.
-	GetScheme() keyspace.Scheme
 	List(context.Context, *pb.ListRequest) (*pb.ListResponse, error)
 	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 	Delete(context.Context, *pb.DeleteRequest) (*pb.DeleteResponse, error)
@@ -99,8 +97,7 @@ func (o operation) checkVersionContinuity(ctx context.Context, prefix string) er
 // deleteEarlierSession deletes session if its history began before the operation.
 func (o operation) deleteEarlierSession(ctx context.Context, session *pb.SessionSummary) sessionResult {
 	id, version := session.SessionId, session.Version
-	hash := o.cluster.GetScheme().GetRoutingHash(id)
-	for needsRead := !o.start.IsEarlier(hash, version); ; needsRead = true {
+	for needsRead := !o.start.IsEarlier(id, version); ; needsRead = true {
 		if needsRead {
 			// A read of no message returns the rewrite version, and does not need the object store.
 			head, readError := o.cluster.Read(ctx, &pb.ReadRequest{SessionId: id, LastCount: new(uint64)})
@@ -110,7 +107,7 @@ func (o operation) deleteEarlierSession(ctx context.Context, session *pb.Session
 				return sessionResult{}
 			case err != nil:
 				return sessionResult{err: err}
-			case !o.start.IsEarlier(hash, head.RewriteVersion):
+			case !o.start.IsEarlier(id, head.RewriteVersion):
 				return sessionResult{isSkipped: true}
 			}
 			version = head.Version

@@ -201,5 +201,3 @@ type advancedCluster struct {
 func (c advancedCluster) FetchVersionBounds(context.Context, string) (backend.VersionBounds, error) {
 	return backend.VersionBounds{{LastHash: 1<<64 - 1, NextVersion: c.nextVersion}}, nil
 }
-
-func (c *memoryCluster) GetScheme() keyspace.Scheme { return keyspace.Keyed }

@@ -29,13 +29,7 @@ const (
 	OperationFlush    = "flush"
 
 	OperationDeletePrefix = "delete_prefix"
-	// OperationPolicy is set_policy or get_policy, and OperationNodeQuery a part of a count or of a quota.
-	OperationPolicy      = "policy"
-	OperationUsage       = "usage"
-	OperationNodeQuery   = "node_query"
-	OperationWatchTicket = "watch_ticket"
-	// OperationToken is a request of the token API.
-	OperationToken = "token"
+	OperationWatchTicket  = "watch_ticket"
 	// OperationForward is a request, other than a long poll or a flush, that a gateway forwards.
 	OperationForward = "forward"
 )
@@ -59,23 +53,13 @@ type metrics struct {
 
 	tokenRequests, tokenBytes, tokenErrors, tokenQueueTime, tokenRefusals *prometheus.CounterVec
 	tokenWithheldCredits                                                  *prometheus.CounterVec
-	credentials                                                           *security.Config
-	// tokens maps the name of a token in a file to its *Token.
+	// tokens maps a name to its *Token.
 	tokens sync.Map
-	// getIssuedCounters returns those that all issued tokens share, so that no metric grows with the tenants.
-	getIssuedCounters func() *tokenCounters
 }
 
 // Token holds the counters and the log limits of one token.
 type Token struct {
-	Name string
-	*tokenCounters
-}
-
-// issuedTokenLabel stands for every token that the token API has issued.
-const issuedTokenLabel = "(issued)"
-
-type tokenCounters struct {
+	Name                                         string
 	requests, bytes, errors, queueTime, refusals prometheus.Counter
 	withheldCredits                              prometheus.Counter
 	slowLogLimit, denialLogLimit                 *rate.Limiter
@@ -116,8 +100,6 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 	m.tokenRefusals = newTokenCounter("qcommit_overload_refusals_total", "Attempts refused for lack of capacity.")
 	m.tokenWithheldCredits = newTokenCounter("qcommit_overload_withheld_credits_total",
 		"Responses that asked an SDK to keep further writes waiting.")
-	m.credentials = credentials
-	m.getIssuedCounters = sync.OnceValue(func() *tokenCounters { return m.newTokenCounters(issuedTokenLabel) })
 	m.streamWriteDurations = m.durations.WithLabelValues(ProtocolStream, OperationWrite)
 	errorCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "qcommit_request_errors_total", Help: "Failed requests by error code.",
@@ -141,28 +123,22 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 
 func (m *metrics) getToken(name string) *Token {
 	token, isFound := m.tokens.Load(name)
-	if !isFound && m.credentials.IsIssuedName(name) {
-		return &Token{strings.Clone(name), m.getIssuedCounters()}
-	} else if !isFound {
-		name = strings.Clone(name)
-		// A name from a Hello is not validated, and a label must be UTF-8.
-		token, _ = m.tokens.LoadOrStore(name, &Token{name, m.newTokenCounters(strings.ToValidUTF8(name, "?"))})
+	if !isFound {
+		label := strings.ToValidUTF8(name, "?") // A name from a Hello is not validated, and a label must be UTF-8.
+		token, _ = m.tokens.LoadOrStore(name, &Token{
+			Name:      name,
+			requests:  m.tokenRequests.WithLabelValues(label),
+			bytes:     m.tokenBytes.WithLabelValues(label),
+			errors:    m.tokenErrors.WithLabelValues(label),
+			queueTime: m.tokenQueueTime.WithLabelValues(label),
+			refusals:  m.tokenRefusals.WithLabelValues(label),
+
+			withheldCredits: m.tokenWithheldCredits.WithLabelValues(label),
+			slowLogLimit:    newLogLimit(SlowLogRate),
+			denialLogLimit:  newLogLimit(denialLogRate),
+		})
 	}
 	return token.(*Token)
-}
-
-func (m *metrics) newTokenCounters(label string) *tokenCounters {
-	return &tokenCounters{
-		requests:  m.tokenRequests.WithLabelValues(label),
-		bytes:     m.tokenBytes.WithLabelValues(label),
-		errors:    m.tokenErrors.WithLabelValues(label),
-		queueTime: m.tokenQueueTime.WithLabelValues(label),
-		refusals:  m.tokenRefusals.WithLabelValues(label),
-
-		withheldCredits: m.tokenWithheldCredits.WithLabelValues(label),
-		slowLogLimit:    newLogLimit(SlowLogRate),
-		denialLogLimit:  newLogLimit(denialLogRate),
-	}
 }
 
 func (m *metrics) observeRequest(origin *Origin, report *Request) {

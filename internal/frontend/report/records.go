@@ -44,9 +44,6 @@ type Request struct {
 // RecordRequest records the end of a request in the metrics and the logs. It does not block.
 func (r *Reporter) RecordRequest(origin *Origin, report Request) {
 	r.metrics.observeRequest(origin, &report)
-	if observer := r.observer.Load(); observer != nil {
-		(*observer)(origin.Token.Name, report.SessionID, report.Size)
-	}
 	switch {
 	case isDenial(report.Err):
 		if r.auditLog.admitRecord(origin.Token.denialLogLimit) {
@@ -91,8 +88,7 @@ func (r *Request) getStageAttributes() []slog.Attr {
 	return attributes
 }
 
-// GetRemoval returns the audit message of a write that can remove messages, now or later, and otherwise "".
-// Both may be nil.
+// GetRemoval returns the audit message of a write that can remove messages, and otherwise "". Both may be nil.
 func GetRemoval(commit *pb.CommitRequest, deletion *pb.DeleteRequest) string {
 	switch {
 	case deletion != nil:
@@ -101,8 +97,6 @@ func GetRemoval(commit *pb.CommitRequest, deletion *pb.DeleteRequest) string {
 		return "truncation"
 	case commit.GetTrimBefore() > 0:
 		return "trim"
-	case commit.GetTtlMs() > 0:
-		return "ttl"
 	}
 	return ""
 }

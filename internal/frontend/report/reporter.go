@@ -4,7 +4,6 @@ package report
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,8 +26,6 @@ type Reporter struct {
 	slowLog, auditLog       *requestLog
 	anonymousDenialLogLimit *rate.Limiter
 	slowThreshold           time.Duration
-	// observer is nil except during a debug bundle.
-	observer atomic.Pointer[Observer]
 }
 
 // NewReporter starts the tasks that write the logs. The caller must call Close. credentials may be nil.
@@ -45,27 +42,8 @@ func NewReporter(
 	}
 }
 
-// GetToken returns the counters of the token called name, and does not retain name.
+// GetToken returns the counters of the token called name, and retains name.
 func (r *Reporter) GetToken(name string) *Token { return r.metrics.getToken(name) }
-
-// GetPrincipalToken is GetToken for an authenticated caller.
-func (r *Reporter) GetPrincipalToken(principal *security.Principal) *Token {
-	if principal.IsIssued() {
-		return &Token{principal.Name, r.metrics.getIssuedCounters()}
-	}
-	return r.metrics.getToken(principal.Name)
-}
-
-// Observer is called for each recorded request, concurrently. sessionID may alias a request buffer.
-type Observer func(tokenName, sessionID string, size int)
-
-// SetObserver returns false, and changes nothing, if there is one already.
-func (r *Reporter) SetObserver(observer Observer) bool {
-	return r.observer.CompareAndSwap(nil, &observer)
-}
-
-// RemoveObserver reduces the cost per request to the load of a nil pointer again.
-func (r *Reporter) RemoveObserver() { r.observer.Store(nil) }
 
 // CountForwardedRequest counts a request that is sent on to another node.
 func (r *Reporter) CountForwardedRequest() { r.metrics.forwardedRequests.Inc() }

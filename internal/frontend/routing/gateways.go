@@ -93,14 +93,11 @@ func (s *gatewaySelector) selectPartition(route *pb.Route) *pb.Route {
 // each alone. A partition's own replicas keep it reachable when all its gateways are down.
 func newGatewayRoutes(layout *gatewayLayout, seed uint32) *pb.Routes {
 	selector := gatewaySelector{layout: layout, seed: seed}
-	result := &pb.Routes{
-		HasGateways: true, ClusterId: layout.routes.ClusterId, OriginId: layout.routes.OriginId,
-		AcceptsRequestTokens: layout.routes.AcceptsRequestTokens,
-	}
+	result := &pb.Routes{HasGateways: true, ClusterId: layout.routes.ClusterId, OriginId: layout.routes.OriginId}
 	for _, route := range layout.routes.Routes {
 		gateways := selector.selectPartition(route)
 		result.Routes = append(result.Routes, &pb.Route{
-			FirstHash: route.FirstHash, LastHash: route.LastHash, HasRoutingKeys: route.HasRoutingKeys,
+			FirstHash: route.FirstHash, LastHash: route.LastHash,
 			Addresses: gateways.Addresses, LeaderAddress: gateways.LeaderAddress,
 			FallbackAddresses: slices.DeleteFunc(slices.Clone(route.Addresses), func(address string) bool {
 				return slices.Contains(gateways.Addresses, address)

@@ -30,7 +30,6 @@ import (
 	"github.com/qcommit/qcommit/internal/frontend/capacity"
 	httpapi "github.com/qcommit/qcommit/internal/frontend/http"
 	"github.com/qcommit/qcommit/internal/frontend/routing"
-	"github.com/qcommit/qcommit/internal/gen/tenancypb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -203,18 +202,6 @@ func (b *memoryBackend) FlushPartition(context.Context, *pb.FlushPartitionReques
 
 func (*memoryBackend) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
 	return nil, backend.NewInvalidArgumentError("the backend keeps no changes")
-}
-
-func (*memoryBackend) ScanUsage(
-	_ context.Context, _ uint64, request *tenancypb.UsageScanRequest,
-) (*tenancypb.TenancyResponse, error) {
-	zeros := make([]uint64, len(request.Prefixes))
-	page := &tenancypb.UsageScanPage{SessionCounts: zeros, Sizes: zeros, OverheadSizes: zeros}
-	return &tenancypb.TenancyResponse{LastHash: math.MaxUint64, ScanUsage: page}, nil
-}
-
-func (*memoryBackend) AwaitWrites(context.Context, uint64) (uint64, error) {
-	return math.MaxUint64, nil
 }
 
 // These values are part of the documented behavior.

@@ -71,12 +71,6 @@ func TestHTTPAuthorization(t *testing.T) {
 		{"POST", "/v1/delete_prefix", `{"prefix":"t/"}`, [...]int{401, 401, 200, 403, 200, 200}},
 		{"POST", "/v1/delete_prefix", `{"prefix":"t"}`, [...]int{401, 401, 403, 403, 200, 200}},
 		{"POST", "/v1/delete_prefix", `{}`, [...]int{401, 401, 400, 400, 400, 400}},
-		{"POST", "/v1/get_usage", `{"prefix":"t/"}`, [...]int{401, 401, 200, 200, 200, 200}},
-		{"POST", "/v1/get_usage", `{"prefix":"t"}`, [...]int{401, 401, 403, 200, 200, 200}},
-		{"POST", "/v1/get_usage", `{}`, [...]int{401, 401, 403, 200, 200, 200}},
-		// The fixture has no table, so an authorized request must be invalid.
-		{"POST", "/v1/set_policy", `{"prefix":"t/"}`, [...]int{401, 401, 403, 403, 403, 400}},
-		{"POST", "/v1/get_policy", `{"prefix":"t/\n"}`, [...]int{401, 401, 403, 403, 403, 400}},
 		{"POST", "/v1/watch_ticket", `{"session_id":"t/a"}`, [...]int{401, 401, 200, 200, 200, 200}},
 		{"POST", "/v1/watch_ticket", `{"session_id":"u"}`, [...]int{401, 401, 403, 200, 200, 200}},
 		{"HEAD", "/v1/watch?session_id=t/a", "", [...]int{401, 401, 200, 200, 200, 200}},
@@ -146,16 +140,4 @@ func TestRevocationEndsOpenStream(t *testing.T) {
 	sendRequests(t, stream, newCommit(2, "b"))
 	expectGRPCError(t, receiveUntilError(stream), pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED)
 	f.post("stat", `{"session_id":"b"}`, "Authorization", "Bearer "+f.tokens["reader"]).expect(t, 404, "not_found")
-}
-
-func TestCallsOfEachTokenHaveOneClientKey(t *testing.T) {
-	f := startSecuredFixture(t)
-	for _, name := range []string{"tenant", "writer", "tenant"} {
-		f.post("commit", `{"session_id":"t/a"}`, "Authorization", "Bearer "+f.tokens[name]).expect(t, http.StatusOK, "")
-	}
-	f.backend.update(func() {
-		if keys := f.backend.clientKeys; keys[0] == keys[1] || keys[0] != keys[2] {
-			t.Errorf("client keys = %v, expected only the first and the third to be equal", keys)
-		}
-	})
 }

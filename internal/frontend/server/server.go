@@ -19,7 +19,6 @@ import (
 	"github.com/qcommit/qcommit/internal/router/tcp"
 
 	"github.com/qcommit/qcommit/internal/frontend"
-	"github.com/qcommit/qcommit/internal/frontend/diagnostics"
 	"github.com/qcommit/qcommit/internal/frontend/report"
 	"github.com/qcommit/qcommit/internal/frontend/sockets"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -73,7 +72,6 @@ func New(options Options) (_ *Server, err error) {
 		return nil, err
 	}
 	s.grpc = grpc.NewServer(pipeline, s.grpcConnections, options.Admin)
-	s.grpc.RegisterDiagnostics(&diagnostics.Service{Reporter: pipeline.Reporter, Gatherer: options.HTTP.Gatherer})
 	s.http = http.NewServer(pipeline, s.httpConnections, options.HTTP)
 	return s, nil
 }

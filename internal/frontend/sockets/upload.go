@@ -16,12 +16,8 @@ import (
 // announces a large request reserves nothing.
 const HeadSize = 16 << 10
 
-// MaxHeaderSize bounds the headers of a gRPC call.
+// MaxHeaderSize bounds the headers of an HTTP request or a gRPC call.
 const MaxHeaderSize = 16 << 10
-
-// MaxHTTPHeaderSize bounds the URL and the headers of an HTTP request. Both can have the cursor of a prefix watch,
-// which takes up to 22 KiB in a cluster of 1,000 nodes.
-const MaxHTTPHeaderSize = 48 << 10
 
 // Body is a request body of any protocol.
 type Body struct {

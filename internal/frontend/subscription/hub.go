@@ -48,8 +48,7 @@ type Hub struct {
 	prefixCounts  map[int]int
 	prefixLengths []int
 	// lostRanges has those whose subscriptions are still being ended.
-	lostRanges []keyspace.SessionRange
-	records    session.RecordBatch
+	lostRanges []keyspace.Range
 	pages      pageEncoder
 	// lastSerial numbers the encoded pushes.
 	lastSerial uint64
@@ -93,77 +92,45 @@ func (h *Hub) HandleWrites(writes *session.AppliedWrites) {
 	if len(h.sessions.ordered)+len(h.prefixes.ordered) == 0 {
 		return
 	}
-	var topics [session.PrefetchCount]*topic
-	for h.records.ReadRecords(&writes.Records) {
-		records := h.records.GetRecords()
-		for index := range records {
-			topics[index] = h.sessions.byKey[string(records[index].SessionID)]
+	var record session.Record
+	for writes.Records.ReadRecord(&record) {
+		if record.Head.Version == 0 {
+			continue // The delete of a missing session changes nothing.
 		}
-		prefetchSubscriptions(topics[:len(records)])
-		for index := range records {
-			// The delete of a missing session changes nothing.
-			if record := &records[index]; record.Head.Version != 0 {
-				h.pushRecordLocked(topics[index], record, writes, clusterID)
+		if found := h.sessions.byKey[string(record.SessionID)]; found != nil && h.isLostLocked(found) {
+			found.endSubscriptionsLocked()
+		} else if found != nil {
+			h.pushToSessionLocked(found, &record, writes.HistoryVersion, clusterID)
+		}
+		// A push can end a subscription, which removes its length from the list.
+		for index := len(h.prefixLengths) - 1; index >= 0; index-- {
+			if length := h.prefixLengths[index]; length <= len(record.SessionID) {
+				if found := h.prefixes.byKey[string(record.SessionID[:length])]; found != nil {
+					h.pushToPrefixLocked(found, &record, writes.HistoryVersion)
+				}
 			}
 		}
 	}
 	h.pages.releaseRecord()
 }
 
-// prefetchSubscriptions overlaps the cache misses of topics, which may be nil, and then those of their first
-// subscriptions. Its result only keeps the compiler from removing the loads.
-//
-//go:noinline
-func prefetchSubscriptions(topics []*topic) (sum uint64) {
-	for _, t := range topics {
-		if t != nil {
-			sum += uint64(len(t.subscriptions))
-		}
-	}
-	for _, t := range topics {
-		if t != nil {
-			for _, s := range t.subscriptions[:min(len(t.subscriptions), len(t.initialSubscriptions))] {
-				sum += s.id + s.page.remainingCount
-			}
-		}
-	}
-	return sum
-}
-
-// pushRecordLocked takes the topic of the record's session, which is nil or empty without subscriptions.
-func (h *Hub) pushRecordLocked(t *topic, record *session.Record, writes *session.AppliedWrites, clusterID uint64) {
-	if t != nil && h.isLostLocked(t) {
-		t.endSubscriptionsLocked()
-	} else if t != nil {
-		h.pushToSessionLocked(t, record, writes.HistoryVersion, clusterID)
-	}
-	// A push can end a subscription, which removes its length from the list.
-	for index := len(h.prefixLengths) - 1; index >= 0; index-- {
-		if length := h.prefixLengths[index]; length <= len(record.SessionID) {
-			if found := h.prefixes.byKey[string(record.SessionID[:length])]; found != nil {
-				h.pushToPrefixLocked(found, record, writes)
-			}
-		}
-	}
-}
-
 // HandleLoss stops the pushes for the sessions in hashes. A new task ends their subscriptions, because that takes long
 // for very many, and the caller also completes the commits of other partitions.
-func (h *Hub) HandleLoss(hashes keyspace.SessionRange) {
+func (h *Hub) HandleLoss(hashes keyspace.Range) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.visitPrefixSubscriptionsLocked(hashes.Range, func(s *Subscription) { s.endLocked(true) })
+	h.visitPrefixSubscriptionsLocked(hashes, func(s *Subscription) { s.endLocked(true) })
 	h.lostRanges = append(h.lostRanges, hashes)
 	h.options.Runtime.Go(func() { h.endLostSessions(hashes) })
 }
 
-func (h *Hub) endLostSessions(hashes keyspace.SessionRange) {
+func (h *Hub) endLostSessions(hashes keyspace.Range) {
 	h.mutex.Lock()
 	defer h.options.StartSenders()
 	defer h.mutex.Unlock()
 	// A removed topic is replaced by the last one, so a backward iteration misses none.
 	for index := len(h.sessions.ordered) - 1; index >= 0; index = min(index, len(h.sessions.ordered)) - 1 {
-		if t := h.sessions.ordered[index]; hashes.ContainsID(t.key) {
+		if t := h.sessions.ordered[index]; hashes.ContainsSession(keyspace.HashSessionID(t.key)) {
 			t.endSubscriptionsLocked()
 		}
 		if index%stepLength == stepLength-1 {
@@ -182,8 +149,8 @@ func (h *Hub) yieldLocked() {
 }
 
 func (h *Hub) isLostLocked(t *topic) bool {
-	return slices.ContainsFunc(h.lostRanges, func(hashes keyspace.SessionRange) bool {
-		return hashes.ContainsID(t.key)
+	return slices.ContainsFunc(h.lostRanges, func(hashes keyspace.Range) bool {
+		return hashes.ContainsSession(keyspace.HashSessionID(t.key))
 	})
 }
 
@@ -258,7 +225,6 @@ type Subscription struct {
 	changes    *changePosition
 	memory     capacity.Grant
 	onEnd      func()
-	owner      any
 }
 
 // End tells the client that an active subscription has ended, and keeps a pending one from becoming active.

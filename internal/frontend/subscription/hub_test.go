@@ -40,8 +40,7 @@ func (f *fixture) CountSubscriptions(change int32) { f.subscriptionCount += chan
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, Runtime: sched.NewSystemRuntime()}
 	f.hub = NewHub(Options{Runtime: f, GetClusterID: func() uint64 { return 1 }, StartSenders: func() {}})
-	f.outlet = new(Outlet)
-	f.hub.InitializeOutlet(f.outlet, f)
+	f.outlet = f.hub.NewOutlet(f)
 	t.Cleanup(func() {
 		f.outlet.Close()
 		if h := f.hub; f.subscriptionCount != 0 || h.unsentSize.Load() != 0 ||
@@ -119,7 +118,7 @@ func TestSubscriptionNeedsCurrentResponse(t *testing.T) {
 		t.Error("expected that only the response with version 2 starts a subscription")
 	}
 	deposed := f.addSession(3, 1000)
-	f.hub.HandleLoss(keyspace.AllSessions)
+	f.hub.HandleLoss(keyspace.AllHashes)
 	f.runTasks()
 	if activateAt(deposed, 2) {
 		t.Error("a subscription has started after the loss of its partition")
@@ -129,12 +128,11 @@ func TestSubscriptionNeedsCurrentResponse(t *testing.T) {
 
 func TestLossStopsPushesAtOnceAndEndsItsRange(t *testing.T) {
 	const sessionCount = 3 * stepLength
-	lost := keyspace.SessionRange{Range: keyspace.Range{First: 1 << 63, Last: math.MaxUint64}}
-	f, keptCount := newFixture(t), int32(0)
+	f, lost, keptCount := newFixture(t), keyspace.Range{First: 1 << 63, Last: math.MaxUint64}, int32(0)
 	activateAt(f.addSession(sessionCount, 1000), 1)
 	for id := range uint64(sessionCount) {
 		activateAt(f.outlet.AddSession(Request{ID: id}, &pb.ReadRequest{SessionId: fmt.Sprint(id)}), 1)
-		if !lost.ContainsID(fmt.Sprint(id)) {
+		if !lost.ContainsSession(keyspace.HashSessionID(fmt.Sprint(id))) {
 			keptCount++
 		}
 	}
@@ -188,7 +186,7 @@ func TestPrefixSubscriptionContinuesItsResponse(t *testing.T) {
 	f.applyAppend("t/a", 5, nil)
 	f.applyAppend("u/a", 6, nil)
 	f.hub.HandleProgress(&session.Progress{Hashes: keyspace.AllHashes, NextVersion: 7})
-	f.hub.HandleLoss(keyspace.AllSessions)
+	f.hub.HandleLoss(keyspace.AllHashes)
 	f.expectBatch("[1] 3 [1] 5 [1] 6 ended [1]")
 }
 

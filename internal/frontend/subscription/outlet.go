@@ -65,8 +65,10 @@ type Pushes struct {
 
 var pushesPool = sync.Pool{New: func() any { return new(Pushes) }}
 
-// InitializeOutlet prepares a zero Outlet, which is a part of its stream. The caller must call Close.
-func (h *Hub) InitializeOutlet(o *Outlet, connection Connection) { o.hub, o.connection = h, connection }
+// NewOutlet returns an Outlet without subscriptions. The caller must call Close.
+func (h *Hub) NewOutlet(connection Connection) *Outlet {
+	return &Outlet{hub: h, connection: connection}
+}
 
 // Request describes a new subscription.
 type Request struct {
@@ -74,13 +76,11 @@ type Request struct {
 	Credit uint32
 	// Memory is released at the end of the subscription.
 	Memory capacity.Grant
-	// Owner is for Outlet.EndMatching.
-	Owner any
 }
 
 // add returns a pending subscription, or an ended one after Close. join adds it to its topic.
 func (o *Outlet) add(request Request, join func(*Subscription)) *Subscription {
-	s := &Subscription{outlet: o, id: request.ID, credit: request.Credit, memory: request.Memory, owner: request.Owner}
+	s := &Subscription{outlet: o, id: request.ID, credit: request.Credit, memory: request.Memory}
 	o.hub.mutex.Lock()
 	defer o.hub.mutex.Unlock()
 	if o.isClosed {
@@ -114,29 +114,32 @@ func (o *Outlet) Cancel(id uint64) {
 	}
 }
 
-// Close ends these and all later subscriptions, without telling the client. It may be called more than once.
+// EndAll ends every subscription, and discards the pushes that TakePushes has not returned.
+func (o *Outlet) EndAll() { o.endAll(false) }
+
+// Close is EndAll for these and all later subscriptions, without telling the client. It may be called more than once.
 func (o *Outlet) Close() {
-	o.hub.mutex.Lock()
-	o.isClosed = true
-	o.hub.mutex.Unlock()
-	o.endSubscriptions(o.listSubscriptions(), false)
+	o.endAll(true)
 	o.ReleasePushes(o.TakePushes())
 }
 
-func (o *Outlet) listSubscriptions() []*Subscription {
+func (o *Outlet) endAll(closes bool) {
 	o.hub.mutex.Lock()
 	defer o.hub.mutex.Unlock()
-	return slices.Collect(maps.Values(o.subscriptions))
-}
-
-func (o *Outlet) endSubscriptions(subscriptions []*Subscription, informsClient bool) {
+	o.isClosed = o.isClosed || closes
+	subscriptions := slices.Collect(maps.Values(o.subscriptions))
+	o.hub.mutex.Unlock()
 	slices.SortFunc(subscriptions, func(a, b *Subscription) int { return cmp.Compare(a.id, b.id) })
 	o.hub.mutex.Lock()
-	defer o.hub.mutex.Unlock()
 	for index, s := range subscriptions {
-		if s.endLocked(informsClient); index%stepLength == stepLength-1 {
+		if s.endLocked(!closes); index%stepLength == stepLength-1 {
 			o.hub.yieldLocked()
 		}
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.unsent != nil {
+		o.DiscardPushes(o.unsent)
 	}
 }
 
@@ -148,13 +151,18 @@ func (o *Outlet) TakePushes() (pushes *Pushes) {
 	return pushes
 }
 
+// DiscardPushes keeps only the EndedIDs of pushes.
+func (o *Outlet) DiscardPushes(pushes *Pushes) {
+	o.hub.unsentSize.Add(-int64(len(pushes.Encoded)))
+	pushes.Encoded, pushes.lastSerial = pushes.Encoded[:0], 0
+}
+
 // ReleasePushes ignores nil.
 func (o *Outlet) ReleasePushes(pushes *Pushes) {
 	if pushes == nil {
 		return
 	}
-	o.hub.unsentSize.Add(-int64(len(pushes.Encoded)))
-	pushes.Encoded, pushes.lastSerial = pushes.Encoded[:0], 0
+	o.DiscardPushes(pushes)
 	if pushes.EndedIDs = nil; cap(pushes.Encoded) <= maxPooledSize {
 		pushesPool.Put(pushes)
 	}

@@ -15,12 +15,7 @@ const maxPendingChangeCount = 256
 // changePosition is the state of a subscription to the changes of a prefix in one partition.
 type changePosition struct {
 	hashes         keyspace.Range
-	pendingChanges []routedChange
-}
-
-type routedChange struct {
-	*pb.SessionChange
-	hash keyspace.RoutingHash
+	pendingChanges []*pb.SessionChange
 }
 
 // AddPrefix returns a pending subscription for list, whose prefix it retains. ActivatePrefix must follow.
@@ -44,24 +39,25 @@ func (s *Subscription) ActivatePrefix(response *pb.ListChangesResponse, queueRes
 	s.version = response.Position.NextVersion - 1
 	s.changes = &changePosition{hashes: keyspace.GetRange(response.Position)}
 	for _, change := range changes {
-		if s.state == active && s.isNewChange(change) {
+		if s.state == active && s.isNewChange(change, keyspace.HashSessionID(change.SessionId)) {
 			s.version = change.Version
-			s.pushLocked(h.encodeChangesLocked(change.Version+1, change.SessionChange))
+			s.pushLocked(h.encodeChangesLocked(change.Version+1, change))
 		}
 	}
 }
 
-func (s *Subscription) isNewChange(change routedChange) bool {
-	return change.Version > s.version && s.changes.hashes.ContainsHash(uint64(change.hash))
+func (s *Subscription) isNewChange(change *pb.SessionChange, hash keyspace.SessionHash) bool {
+	return change.Version > s.version && s.changes.hashes.ContainsSession(hash)
 }
 
-func (h *Hub) pushToPrefixLocked(t *topic, record *session.Record, writes *session.AppliedWrites) {
-	id, head := string(record.SessionID), record.Head.WithStrings("", record.Extensions)
-	change := routedChange{session.DescribeChange(id, head, writes.HistoryVersion), writes.Scheme.GetRoutingHash(id)}
-	serial, content := h.encodeChangesLocked(change.Version+1, change.SessionChange)
+func (h *Hub) pushToPrefixLocked(t *topic, record *session.Record, historyVersion uint64) {
+	hash := keyspace.HashSessionIDBytes(record.SessionID)
+	head := record.Head.WithStrings("", record.Extensions)
+	change := session.DescribeChange(string(record.SessionID), head, historyVersion)
+	serial, content := h.encodeChangesLocked(change.Version+1, change)
 	for _, s := range slices.Backward(t.subscriptions) {
 		switch {
-		case !s.isNewChange(change):
+		case !s.isNewChange(change, hash):
 		case s.state == active:
 			s.version = change.Version
 			s.pushLocked(serial, content)

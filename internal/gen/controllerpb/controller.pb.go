@@ -429,14 +429,8 @@ type GroupRecord struct {
 	PreviousEraseDeadlineMs int64 `protobuf:"varint,141,opt,name=previous_erase_deadline_ms,json=previousEraseDeadlineMs,proto3" json:"previous_erase_deadline_ms,omitempty"`
 	// The ancestors that split while pending_erasure_time was set.
 	AncestorErasures []*AncestorErasure `protobuf:"bytes,150,rep,name=ancestor_erasures,json=ancestorErasures,proto3" json:"ancestor_erasures,omitempty"`
-	// Only in the controller's record: the version of the tenant table in the bucket from which the cluster started.
-	InitialTenantVersion uint64 `protobuf:"varint,200,opt,name=initial_tenant_version,json=initialTenantVersion,proto3" json:"initial_tenant_version,omitempty"`
-	// Only in the controller's record: the values that the manifest of every partition is to reach.
-	HasRoutingKeys    bool   `protobuf:"varint,190,opt,name=has_routing_keys,json=hasRoutingKeys,proto3" json:"has_routing_keys,omitempty"`
-	RoutingKeyStep    uint32 `protobuf:"varint,191,opt,name=routing_key_step,json=routingKeyStep,proto3" json:"routing_key_step,omitempty"`
-	RoutingKeyVersion uint64 `protobuf:"varint,192,opt,name=routing_key_version,json=routingKeyVersion,proto3" json:"routing_key_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -579,34 +573,6 @@ func (x *GroupRecord) GetAncestorErasures() []*AncestorErasure {
 		return x.AncestorErasures
 	}
 	return nil
-}
-
-func (x *GroupRecord) GetInitialTenantVersion() uint64 {
-	if x != nil {
-		return x.InitialTenantVersion
-	}
-	return 0
-}
-
-func (x *GroupRecord) GetHasRoutingKeys() bool {
-	if x != nil {
-		return x.HasRoutingKeys
-	}
-	return false
-}
-
-func (x *GroupRecord) GetRoutingKeyStep() uint32 {
-	if x != nil {
-		return x.RoutingKeyStep
-	}
-	return 0
-}
-
-func (x *GroupRecord) GetRoutingKeyVersion() uint64 {
-	if x != nil {
-		return x.RoutingKeyVersion
-	}
-	return 0
 }
 
 // The objects of a range that has split hold no removal before erased_until, in Unix microseconds.
@@ -784,13 +750,11 @@ type MapUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Recovery increments the epoch, because it can discard versions.
-	Epoch       uint64         `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	BaseVersion uint64         `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	Version     uint64         `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Nodes       []*NodeRecord  `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Groups      []*GroupRecord `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
-	// Only in the controller's checkpoints, and in log entries that have no other field.
-	TenantHead    *TenantHead `protobuf:"bytes,7,opt,name=tenant_head,json=tenantHead,proto3" json:"tenant_head,omitempty"`
+	Epoch         uint64         `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	BaseVersion   uint64         `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Version       uint64         `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Nodes         []*NodeRecord  `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Groups        []*GroupRecord `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,13 +831,6 @@ func (x *MapUpdate) GetGroups() []*GroupRecord {
 	return nil
 }
 
-func (x *MapUpdate) GetTenantHead() *TenantHead {
-	if x != nil {
-		return x.TenantHead
-	}
-	return nil
-}
-
 // BootstrapPlan is the bucket object from which each initial node creates its replicas.
 type BootstrapPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -885,10 +842,9 @@ type BootstrapPlan struct {
 	// The warnings of init, which a repetition returns too.
 	Warnings []string `protobuf:"bytes,70,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The cluster that created the data, or 0 if that is this one.
-	OriginId           uint64                         `protobuf:"fixed64,71,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
-	RestoredPartitions []*qcommitv1.RestoredPartition `protobuf:"bytes,72,rep,name=restored_partitions,json=restoredPartitions,proto3" json:"restored_partitions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	OriginId      uint64 `protobuf:"fixed64,71,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BootstrapPlan) Reset() {
@@ -954,13 +910,6 @@ func (x *BootstrapPlan) GetOriginId() uint64 {
 		return x.OriginId
 	}
 	return 0
-}
-
-func (x *BootstrapPlan) GetRestoredPartitions() []*qcommitv1.RestoredPartition {
-	if x != nil {
-		return x.RestoredPartitions
-	}
-	return nil
 }
 
 // ClusterRecord lists the nodes of a cluster. It is the content of the cluster's claim in the bucket.
@@ -1244,8 +1193,6 @@ type GroupReport struct {
 	HasAncestorObjects bool `protobuf:"varint,20,opt,name=has_ancestor_objects,json=hasAncestorObjects,proto3" json:"has_ancestor_objects,omitempty"`
 	// The oldest such ancestor. Absent if that is unknown.
 	OldestAncestor *formatpb.PartitionRange `protobuf:"bytes,21,opt,name=oldest_ancestor,json=oldestAncestor,proto3" json:"oldest_ancestor,omitempty"`
-	// The age of the oldest removal whose bytes the history window keeps, or 0. The disks no longer have them.
-	HistoryErasureAgeMs int64 `protobuf:"varint,22,opt,name=history_erasure_age_ms,json=historyErasureAgeMs,proto3" json:"history_erasure_age_ms,omitempty"`
 	// The manifest in the bucket that the log does not contain, and what the log has instead.
 	Divergence string `protobuf:"bytes,40,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	// What a bucket that is older than the log lacks.
@@ -1260,13 +1207,8 @@ type GroupReport struct {
 	CompactionError string `protobuf:"bytes,31,opt,name=compaction_error,json=compactionError,proto3" json:"compaction_error,omitempty"`
 	CollectionError string `protobuf:"bytes,32,opt,name=collection_error,json=collectionError,proto3" json:"collection_error,omitempty"`
 	ScrubError      string `protobuf:"bytes,33,opt,name=scrub_error,json=scrubError,proto3" json:"scrub_error,omitempty"`
-	// The values in the published manifest.
-	HasRoutingKeys bool   `protobuf:"varint,190,opt,name=has_routing_keys,json=hasRoutingKeys,proto3" json:"has_routing_keys,omitempty"`
-	RoutingKeyStep uint32 `protobuf:"varint,191,opt,name=routing_key_step,json=routingKeyStep,proto3" json:"routing_key_step,omitempty"`
-	// The step that the partition cannot reach, because it has a session ID with a routing key, or 0.
-	RefusedRoutingKeyStep uint32 `protobuf:"varint,192,opt,name=refused_routing_key_step,json=refusedRoutingKeyStep,proto3" json:"refused_routing_key_step,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -1502,13 +1444,6 @@ func (x *GroupReport) GetOldestAncestor() *formatpb.PartitionRange {
 	return nil
 }
 
-func (x *GroupReport) GetHistoryErasureAgeMs() int64 {
-	if x != nil {
-		return x.HistoryErasureAgeMs
-	}
-	return 0
-}
-
 func (x *GroupReport) GetDivergence() string {
 	if x != nil {
 		return x.Divergence
@@ -1563,27 +1498,6 @@ func (x *GroupReport) GetScrubError() string {
 		return x.ScrubError
 	}
 	return ""
-}
-
-func (x *GroupReport) GetHasRoutingKeys() bool {
-	if x != nil {
-		return x.HasRoutingKeys
-	}
-	return false
-}
-
-func (x *GroupReport) GetRoutingKeyStep() uint32 {
-	if x != nil {
-		return x.RoutingKeyStep
-	}
-	return 0
-}
-
-func (x *GroupReport) GetRefusedRoutingKeyStep() uint32 {
-	if x != nil {
-		return x.RefusedRoutingKeyStep
-	}
-	return 0
 }
 
 // LatencySummary describes the samples of the last seconds.
@@ -1750,10 +1664,8 @@ type NodeReport struct {
 	IsStoreUnconfirmed bool `protobuf:"varint,120,opt,name=is_store_unconfirmed,json=isStoreUnconfirmed,proto3" json:"is_store_unconfirmed,omitempty"`
 	// The last manifest that this process has published, or empty.
 	LastManifestKey string `protobuf:"bytes,173,opt,name=last_manifest_key,json=lastManifestKey,proto3" json:"last_manifest_key,omitempty"`
-	// The index file of a flush that last_manifest_key has added, or empty.
-	LastIndexKey  string `protobuf:"bytes,174,opt,name=last_index_key,json=lastIndexKey,proto3" json:"last_index_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1982,13 +1894,6 @@ func (x *NodeReport) GetLastManifestKey() string {
 	return ""
 }
 
-func (x *NodeReport) GetLastIndexKey() string {
-	if x != nil {
-		return x.LastIndexKey
-	}
-	return ""
-}
-
 // ProcessReport describes the parts of a node's process that serve clients and call the object store.
 type ProcessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2004,9 +1909,7 @@ type ProcessReport struct {
 	// The mean duration of the last second's commits, with their wait for admission. 0 if there were none.
 	MeanCommitSeconds float64 `protobuf:"fixed64,6,opt,name=mean_commit_seconds,json=meanCommitSeconds,proto3" json:"mean_commit_seconds,omitempty"`
 	// Empty unless a disk read hangs, or the disk cannot store or read an index file.
-	DiskError string `protobuf:"bytes,20,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
-	// Why /readyz fails, or empty.
-	UnreadyReason string `protobuf:"bytes,30,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
+	DiskError     string `protobuf:"bytes,20,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2090,13 +1993,6 @@ func (x *ProcessReport) GetDiskError() string {
 	return ""
 }
 
-func (x *ProcessReport) GetUnreadyReason() string {
-	if x != nil {
-		return x.UnreadyReason
-	}
-	return ""
-}
-
 type LeaderHint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
@@ -2166,14 +2062,10 @@ type ReportReply struct {
 	BucketState     BucketState `protobuf:"varint,41,opt,name=bucket_state,json=bucketState,proto3,enum=qcommit.internal.BucketState" json:"bucket_state,omitempty"`
 	// Empty, or the newest last_manifest_key of any node. A bucket without it or a successor is an older copy.
 	LastManifestKey string `protobuf:"bytes,173,opt,name=last_manifest_key,json=lastManifestKey,proto3" json:"last_manifest_key,omitempty"`
-	// The last_index_key of the same report. It is empty if that was the node's first, whose publication can be old.
-	LastIndexKey string `protobuf:"bytes,174,opt,name=last_index_key,json=lastIndexKey,proto3" json:"last_index_key,omitempty"`
 	// The committed map has a pending_erasure_time for every node and partition that may hold unreported removed bytes.
 	HasRecordedErasureHolders bool `protobuf:"varint,140,opt,name=has_recorded_erasure_holders,json=hasRecordedErasureHolders,proto3" json:"has_recorded_erasure_holders,omitempty"`
-	// The sender's tenanttable.Current.GetMinimumVersion.
-	MinimumTenantVersion uint64 `protobuf:"varint,200,opt,name=minimum_tenant_version,json=minimumTenantVersion,proto3" json:"minimum_tenant_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ReportReply) Reset() {
@@ -2262,25 +2154,11 @@ func (x *ReportReply) GetLastManifestKey() string {
 	return ""
 }
 
-func (x *ReportReply) GetLastIndexKey() string {
-	if x != nil {
-		return x.LastIndexKey
-	}
-	return ""
-}
-
 func (x *ReportReply) GetHasRecordedErasureHolders() bool {
 	if x != nil {
 		return x.HasRecordedErasureHolders
 	}
 	return false
-}
-
-func (x *ReportReply) GetMinimumTenantVersion() uint64 {
-	if x != nil {
-		return x.MinimumTenantVersion
-	}
-	return 0
 }
 
 type ProbeRequest struct {
@@ -2482,11 +2360,9 @@ type LostNodes struct {
 	// The first hashes of the partitions that serve without waiting for the store.
 	GroupsWithoutStore []uint64 `protobuf:"fixed64,6,rep,packed,name=groups_without_store,json=groupsWithoutStore,proto3" json:"groups_without_store,omitempty"`
 	// The generation in which those partitions continue.
-	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The version of the tenant table in the bucket, below which the recipient must not serve.
-	MinimumTenantVersion uint64 `protobuf:"varint,7,opt,name=minimum_tenant_version,json=minimumTenantVersion,proto3" json:"minimum_tenant_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostNodes) Reset() {
@@ -2554,13 +2430,6 @@ func (x *LostNodes) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *LostNodes) GetMinimumTenantVersion() uint64 {
-	if x != nil {
-		return x.MinimumTenantVersion
-	}
-	return 0
-}
-
 // ForcedGroup has the highest term and the highest log or membership index of a group's surviving replicas.
 type ForcedGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2624,11 +2493,9 @@ func (x *ForcedGroup) GetHighestIndex() uint64 {
 
 // IndexPagesRequest asks a node for stored pages of its local copy of an index file.
 type IndexPagesRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	File   *formatpb.IndexFile    `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// The sender has not asked the store, so the request is no sign of damage in the bucket.
-	IsRoutine     bool `protobuf:"varint,3,opt,name=is_routine,json=isRoutine,proto3" json:"is_routine,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *formatpb.IndexFile    `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2675,13 +2542,6 @@ func (x *IndexPagesRequest) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
-}
-
-func (x *IndexPagesRequest) GetIsRoutine() bool {
-	if x != nil {
-		return x.IsRoutine
-	}
-	return false
 }
 
 // CachedCommitsRequest asks a node for a prefix of the messages [low_index, high_index) from its disk cache.
@@ -2895,9 +2755,6 @@ type ControlMessage struct {
 	//	*ControlMessage_ClusterSettings
 	//	*ControlMessage_FinalizeUpgrade
 	//	*ControlMessage_Finalization
-	//	*ControlMessage_TenantRequest
-	//	*ControlMessage_TenantResponse
-	//	*ControlMessage_EnableRoutingKeys
 	Content       isControlMessage_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3219,33 +3076,6 @@ func (x *ControlMessage) GetFinalization() *qcommitv1.FinalizeUpgradeResponse {
 	return nil
 }
 
-func (x *ControlMessage) GetTenantRequest() *TenantRequest {
-	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_TenantRequest); ok {
-			return x.TenantRequest
-		}
-	}
-	return nil
-}
-
-func (x *ControlMessage) GetTenantResponse() *TenantResponse {
-	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_TenantResponse); ok {
-			return x.TenantResponse
-		}
-	}
-	return nil
-}
-
-func (x *ControlMessage) GetEnableRoutingKeys() uint32 {
-	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_EnableRoutingKeys); ok {
-			return x.EnableRoutingKeys
-		}
-	}
-	return 0
-}
-
 type isControlMessage_Content interface {
 	isControlMessage_Content()
 }
@@ -3355,19 +3185,6 @@ type ControlMessage_Finalization struct {
 	Finalization *qcommitv1.FinalizeUpgradeResponse `protobuf:"bytes,44,opt,name=finalization,proto3,oneof"`
 }
 
-type ControlMessage_TenantRequest struct {
-	TenantRequest *TenantRequest `protobuf:"bytes,200,opt,name=tenant_request,json=tenantRequest,proto3,oneof"`
-}
-
-type ControlMessage_TenantResponse struct {
-	TenantResponse *TenantResponse `protobuf:"bytes,201,opt,name=tenant_response,json=tenantResponse,proto3,oneof"`
-}
-
-type ControlMessage_EnableRoutingKeys struct {
-	// The value is the routing_key_step that the caller has seen. It is answered without content.
-	EnableRoutingKeys uint32 `protobuf:"varint,190,opt,name=enable_routing_keys,json=enableRoutingKeys,proto3,oneof"`
-}
-
 func (*ControlMessage_Report) isControlMessage_Content() {}
 
 func (*ControlMessage_ReportReply) isControlMessage_Content() {}
@@ -3415,12 +3232,6 @@ func (*ControlMessage_ClusterSettings) isControlMessage_Content() {}
 func (*ControlMessage_FinalizeUpgrade) isControlMessage_Content() {}
 
 func (*ControlMessage_Finalization) isControlMessage_Content() {}
-
-func (*ControlMessage_TenantRequest) isControlMessage_Content() {}
-
-func (*ControlMessage_TenantResponse) isControlMessage_Content() {}
-
-func (*ControlMessage_EnableRoutingKeys) isControlMessage_Content() {}
 
 type CachedCommits_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3502,7 +3313,7 @@ var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\"qcommit/internal/tenanttable.proto\x1a\x16qcommit/v1/admin.proto\"\x87\x04\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\x87\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -3523,7 +3334,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fis_saturated\x18\r \x01(\bR\visSaturated\"S\n" +
 	"\x11ErasureCheckpoint\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12*\n" +
-	"\x11clean_duration_ms\x18\x02 \x01(\x03R\x0fcleanDurationMs\"\xb9\a\n" +
+	"\x11clean_duration_ms\x18\x02 \x01(\x03R\x0fcleanDurationMs\"\xfb\x05\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -3544,11 +3355,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x17prepared_format_version\x18Q \x01(\rR\x15preparedFormatVersion\x12:\n" +
 	"\x19erase_transition_end_time\x18\x8c\x01 \x01(\x03R\x16eraseTransitionEndTime\x12<\n" +
 	"\x1aprevious_erase_deadline_ms\x18\x8d\x01 \x01(\x03R\x17previousEraseDeadlineMs\x12O\n" +
-	"\x11ancestor_erasures\x18\x96\x01 \x03(\v2!.qcommit.internal.AncestorErasureR\x10ancestorErasures\x125\n" +
-	"\x16initial_tenant_version\x18\xc8\x01 \x01(\x04R\x14initialTenantVersion\x12)\n" +
-	"\x10has_routing_keys\x18\xbe\x01 \x01(\bR\x0ehasRoutingKeys\x12)\n" +
-	"\x10routing_key_step\x18\xbf\x01 \x01(\rR\x0eroutingKeyStep\x12/\n" +
-	"\x13routing_key_version\x18\xc0\x01 \x01(\x04R\x11routingKeyVersion\"p\n" +
+	"\x11ancestor_erasures\x18\x96\x01 \x03(\v2!.qcommit.internal.AncestorErasureR\x10ancestorErasures\"p\n" +
 	"\x0fAncestorErasure\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -3559,24 +3366,21 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"j\n" +
 	"\fSettingFlags\x123\n" +
 	"\x06values\x18\x01 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\x06values\x12%\n" +
-	"\x0eexplicit_names\x18\x02 \x03(\tR\rexplicitNames\"\xaf\x02\n" +
+	"\x0eexplicit_names\x18\x02 \x03(\tR\rexplicitNames\"\xf0\x01\n" +
 	"\tMapUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x122\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.qcommit.internal.NodeRecordR\x05nodes\x125\n" +
-	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\x12=\n" +
-	"\vtenant_head\x18\a \x01(\v2\x1c.qcommit.internal.TenantHeadR\n" +
-	"tenantHead\"\xaa\x02\n" +
+	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\xda\x01\n" +
 	"\rBootstrapPlan\x12-\n" +
 	"\x03map\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x03map\x12\x1c\n" +
 	"\tmanifests\x18\x02 \x03(\fR\tmanifests\x12C\n" +
 	"\fpredecessors\x18\n" +
 	" \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\x12\x1a\n" +
 	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1b\n" +
-	"\torigin_id\x18G \x01(\x06R\boriginId\x12N\n" +
-	"\x13restored_partitions\x18H \x03(\v2\x1d.qcommit.v1.RestoredPartitionR\x12restoredPartitions\"\xe2\x01\n" +
+	"\torigin_id\x18G \x01(\x06R\boriginId\"\xe2\x01\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3598,7 +3402,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xd3\r\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\x8e\f\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -3637,8 +3441,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
 	"\x14has_ancestor_objects\x18\x14 \x01(\bR\x12hasAncestorObjects\x12I\n" +
-	"\x0foldest_ancestor\x18\x15 \x01(\v2 .qcommit.internal.PartitionRangeR\x0eoldestAncestor\x123\n" +
-	"\x16history_erasure_age_ms\x18\x16 \x01(\x03R\x13historyErasureAgeMs\x12\x1e\n" +
+	"\x0foldest_ancestor\x18\x15 \x01(\v2 .qcommit.internal.PartitionRangeR\x0eoldestAncestor\x12\x1e\n" +
 	"\n" +
 	"divergence\x18( \x01(\tR\n" +
 	"divergence\x12\x1d\n" +
@@ -3650,10 +3453,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
 	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +
 	"\vscrub_error\x18! \x01(\tR\n" +
-	"scrubError\x12)\n" +
-	"\x10has_routing_keys\x18\xbe\x01 \x01(\bR\x0ehasRoutingKeys\x12)\n" +
-	"\x10routing_key_step\x18\xbf\x01 \x01(\rR\x0eroutingKeyStep\x128\n" +
-	"\x18refused_routing_key_step\x18\xc0\x01 \x01(\rR\x15refusedRoutingKeyStep\"D\n" +
+	"scrubError\"D\n" +
 	"\x0eLatencySummary\x12\x1b\n" +
 	"\tmedian_us\x18\x01 \x01(\x03R\bmedianUs\x12\x15\n" +
 	"\x06p90_us\x18\x02 \x01(\x03R\x05p90Us\"\xc5\x01\n" +
@@ -3662,8 +3462,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\x95\n" +
-	"\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xee\t\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -3696,8 +3495,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\x12*\n" +
 	"\x04disk\x18n \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\x120\n" +
 	"\x14is_store_unconfirmed\x18x \x01(\bR\x12isStoreUnconfirmed\x12+\n" +
-	"\x11last_manifest_key\x18\xad\x01 \x01(\tR\x0flastManifestKey\x12%\n" +
-	"\x0elast_index_key\x18\xae\x01 \x01(\tR\flastIndexKey\"\xfe\x02\n" +
+	"\x11last_manifest_key\x18\xad\x01 \x01(\tR\x0flastManifestKey\"\xd7\x02\n" +
 	"\rProcessReport\x12(\n" +
 	"\x10token_set_digest\x18\x01 \x01(\x06R\x0etokenSetDigest\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\rR\n" +
@@ -3707,13 +3505,12 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x0ecommit_latency\x18\x05 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\x12.\n" +
 	"\x13mean_commit_seconds\x18\x06 \x01(\x01R\x11meanCommitSeconds\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\x14 \x01(\tR\tdiskError\x12%\n" +
-	"\x0eunready_reason\x18\x1e \x01(\tR\runreadyReason\"D\n" +
+	"disk_error\x18\x14 \x01(\tR\tdiskError\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"\x90\x04\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"\xb2\x03\n" +
 	"\vReportReply\x123\n" +
 	"\x06update\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x06update\x122\n" +
 	"\x05hints\x18\x02 \x03(\v2\x1c.qcommit.internal.LeaderHintR\x05hints\x12\x1d\n" +
@@ -3723,10 +3520,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\tchallenge\x18\x05 \x01(\x06R\tchallenge\x12)\n" +
 	"\x10redirect_address\x18\x06 \x01(\tR\x0fredirectAddress\x12@\n" +
 	"\fbucket_state\x18) \x01(\x0e2\x1d.qcommit.internal.BucketStateR\vbucketState\x12+\n" +
-	"\x11last_manifest_key\x18\xad\x01 \x01(\tR\x0flastManifestKey\x12%\n" +
-	"\x0elast_index_key\x18\xae\x01 \x01(\tR\flastIndexKey\x12@\n" +
-	"\x1chas_recorded_erasure_holders\x18\x8c\x01 \x01(\bR\x19hasRecordedErasureHolders\x125\n" +
-	"\x16minimum_tenant_version\x18\xc8\x01 \x01(\x04R\x14minimumTenantVersion\"S\n" +
+	"\x11last_manifest_key\x18\xad\x01 \x01(\tR\x0flastManifestKey\x12@\n" +
+	"\x1chas_recorded_erasure_holders\x18\x8c\x01 \x01(\bR\x19hasRecordedErasureHolders\"S\n" +
 	"\fProbeRequest\x12\x1b\n" +
 	"\tstore_key\x18\x01 \x01(\tR\bstoreKey\x12&\n" +
 	"\x0fjoining_node_id\x18\x02 \x01(\x06R\rjoiningNodeId\"n\n" +
@@ -3737,7 +3532,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x12GetSettingsRequest\",\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x95\x02\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xdf\x01\n" +
 	"\tLostNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12B\n" +
@@ -3745,18 +3540,15 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x14groups_without_store\x18\x06 \x03(\x06R\x12groupsWithoutStore\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\x124\n" +
-	"\x16minimum_tenant_version\x18\a \x01(\x04R\x14minimumTenantVersionJ\x04\b\x03\x10\x04\"t\n" +
+	"generationJ\x04\b\x03\x10\x04\"t\n" +
 	"\vForcedGroup\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12!\n" +
 	"\fhighest_term\x18\x02 \x01(\x04R\vhighestTerm\x12#\n" +
-	"\rhighest_index\x18\x03 \x01(\x04R\fhighestIndex\"{\n" +
+	"\rhighest_index\x18\x03 \x01(\x04R\fhighestIndex\"\\\n" +
 	"\x11IndexPagesRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1d\n" +
-	"\n" +
-	"is_routine\x18\x03 \x01(\bR\tisRoutine\"\x9a\x01\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x9a\x01\n" +
 	"\x14CachedCommitsRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\fR\tsessionId\x12'\n" +
@@ -3776,7 +3568,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd1\x11\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x85\x10\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3820,10 +3612,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x0fchange_settings\x18) \x01(\v2!.qcommit.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x12H\n" +
 	"\x10cluster_settings\x18* \x01(\v2\x1b.qcommit.v1.ClusterSettingsH\x00R\x0fclusterSettings\x12O\n" +
 	"\x10finalize_upgrade\x18+ \x01(\v2\".qcommit.v1.FinalizeUpgradeRequestH\x00R\x0ffinalizeUpgrade\x12I\n" +
-	"\ffinalization\x18, \x01(\v2#.qcommit.v1.FinalizeUpgradeResponseH\x00R\ffinalization\x12I\n" +
-	"\x0etenant_request\x18\xc8\x01 \x01(\v2\x1f.qcommit.internal.TenantRequestH\x00R\rtenantRequest\x12L\n" +
-	"\x0ftenant_response\x18\xc9\x01 \x01(\v2 .qcommit.internal.TenantResponseH\x00R\x0etenantResponse\x121\n" +
-	"\x13enable_routing_keys\x18\xbe\x01 \x01(\rH\x00R\x11enableRoutingKeysB\t\n" +
+	"\ffinalization\x18, \x01(\v2#.qcommit.v1.FinalizeUpgradeResponseH\x00R\ffinalizationB\t\n" +
 	"\acontentJ\x04\b\x0f\x10\x10*o\n" +
 	"\tNodeState\x12\n" +
 	"\n" +
@@ -3893,23 +3682,19 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*CachedCommits_Commit)(nil),              // 32: qcommit.internal.CachedCommits.Commit
 	(*replicationpb.Membership)(nil),          // 33: qcommit.internal.Membership
 	(*qcommitv1.ClusterSettings)(nil),         // 34: qcommit.v1.ClusterSettings
-	(*TenantHead)(nil),                        // 35: qcommit.internal.TenantHead
-	(*qcommitv1.RestoredPartition)(nil),       // 36: qcommit.v1.RestoredPartition
-	(*qcommitv1.PartitionUsage)(nil),          // 37: qcommit.v1.PartitionUsage
-	(*formatpb.PartitionRange)(nil),           // 38: qcommit.internal.PartitionRange
-	(*qcommitv1.BucketDamage)(nil),            // 39: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),              // 40: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),        // 41: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),                // 42: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),        // 43: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),     // 44: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),           // 45: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),    // 46: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil),   // 47: qcommit.v1.ChangeSettingsRequest
-	(*qcommitv1.FinalizeUpgradeRequest)(nil),  // 48: qcommit.v1.FinalizeUpgradeRequest
-	(*qcommitv1.FinalizeUpgradeResponse)(nil), // 49: qcommit.v1.FinalizeUpgradeResponse
-	(*TenantRequest)(nil),                     // 50: qcommit.internal.TenantRequest
-	(*TenantResponse)(nil),                    // 51: qcommit.internal.TenantResponse
+	(*qcommitv1.PartitionUsage)(nil),          // 35: qcommit.v1.PartitionUsage
+	(*formatpb.PartitionRange)(nil),           // 36: qcommit.internal.PartitionRange
+	(*qcommitv1.BucketDamage)(nil),            // 37: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),              // 38: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),        // 39: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),                // 40: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),        // 41: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),     // 42: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),           // 43: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),    // 44: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil),   // 45: qcommit.v1.ChangeSettingsRequest
+	(*qcommitv1.FinalizeUpgradeRequest)(nil),  // 46: qcommit.v1.FinalizeUpgradeRequest
+	(*qcommitv1.FinalizeUpgradeResponse)(nil), // 47: qcommit.v1.FinalizeUpgradeResponse
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
@@ -3921,65 +3706,61 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	34, // 6: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
 	3,  // 7: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
 	5,  // 8: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
-	35, // 9: qcommit.internal.MapUpdate.tenant_head:type_name -> qcommit.internal.TenantHead
-	9,  // 10: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	11, // 11: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
-	36, // 12: qcommit.internal.BootstrapPlan.restored_partitions:type_name -> qcommit.v1.RestoredPartition
-	11, // 13: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	33, // 14: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	33, // 15: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
-	37, // 16: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	38, // 17: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
-	39, // 18: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	15, // 19: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
-	15, // 20: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
-	15, // 21: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
-	3,  // 22: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	14, // 23: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	8,  // 24: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	34, // 25: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	16, // 26: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
-	18, // 27: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	40, // 28: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	41, // 29: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	9,  // 30: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	19, // 31: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	1,  // 32: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
-	11, // 33: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
-	26, // 34: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
-	42, // 35: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	32, // 36: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
-	22, // 37: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	17, // 38: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	20, // 39: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	24, // 40: qcommit.internal.ControlMessage.join_request:type_name -> qcommit.internal.JoinRequest
-	30, // 41: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	13, // 42: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	21, // 43: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	25, // 44: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
-	27, // 45: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	28, // 46: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
-	29, // 47: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
-	5,  // 48: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	2,  // 49: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	43, // 50: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	44, // 51: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	5,  // 52: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	25, // 53: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	45, // 54: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	46, // 55: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	23, // 56: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	47, // 57: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	34, // 58: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	48, // 59: qcommit.internal.ControlMessage.finalize_upgrade:type_name -> qcommit.v1.FinalizeUpgradeRequest
-	49, // 60: qcommit.internal.ControlMessage.finalization:type_name -> qcommit.v1.FinalizeUpgradeResponse
-	50, // 61: qcommit.internal.ControlMessage.tenant_request:type_name -> qcommit.internal.TenantRequest
-	51, // 62: qcommit.internal.ControlMessage.tenant_response:type_name -> qcommit.internal.TenantResponse
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	9,  // 9: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
+	11, // 10: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
+	11, // 11: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
+	33, // 12: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	33, // 13: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
+	35, // 14: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	36, // 15: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
+	37, // 16: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	15, // 17: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
+	15, // 18: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
+	15, // 19: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
+	3,  // 20: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	14, // 21: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	8,  // 22: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	34, // 23: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	16, // 24: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
+	18, // 25: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
+	38, // 26: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	39, // 27: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	9,  // 28: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	19, // 29: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	1,  // 30: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
+	11, // 31: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
+	26, // 32: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
+	40, // 33: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	32, // 34: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
+	22, // 35: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	17, // 36: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	20, // 37: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	24, // 38: qcommit.internal.ControlMessage.join_request:type_name -> qcommit.internal.JoinRequest
+	30, // 39: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	13, // 40: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	21, // 41: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	25, // 42: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
+	27, // 43: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	28, // 44: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
+	29, // 45: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
+	5,  // 46: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	2,  // 47: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	41, // 48: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	42, // 49: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	5,  // 50: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	25, // 51: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	43, // 52: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	44, // 53: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	23, // 54: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	45, // 55: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	34, // 56: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	46, // 57: qcommit.internal.ControlMessage.finalize_upgrade:type_name -> qcommit.v1.FinalizeUpgradeRequest
+	47, // 58: qcommit.internal.ControlMessage.finalization:type_name -> qcommit.v1.FinalizeUpgradeResponse
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -3987,7 +3768,6 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_tenanttable_proto_init()
 	file_qcommit_internal_controller_proto_msgTypes[28].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
@@ -4013,9 +3793,6 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_ClusterSettings)(nil),
 		(*ControlMessage_FinalizeUpgrade)(nil),
 		(*ControlMessage_Finalization)(nil),
-		(*ControlMessage_TenantRequest)(nil),
-		(*ControlMessage_TenantResponse)(nil),
-		(*ControlMessage_EnableRoutingKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

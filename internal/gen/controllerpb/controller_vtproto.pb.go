@@ -96,10 +96,6 @@ func (m *GroupRecord) CloneVT() *GroupRecord {
 	r.PreparedFormatVersion = m.PreparedFormatVersion
 	r.EraseTransitionEndTime = m.EraseTransitionEndTime
 	r.PreviousEraseDeadlineMs = m.PreviousEraseDeadlineMs
-	r.InitialTenantVersion = m.InitialTenantVersion
-	r.HasRoutingKeys = m.HasRoutingKeys
-	r.RoutingKeyStep = m.RoutingKeyStep
-	r.RoutingKeyVersion = m.RoutingKeyVersion
 	if rhs := m.TargetNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -216,7 +212,6 @@ func (m *MapUpdate) CloneVT() *MapUpdate {
 	r.Epoch = m.Epoch
 	r.BaseVersion = m.BaseVersion
 	r.Version = m.Version
-	r.TenantHead = m.TenantHead.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -269,19 +264,6 @@ func (m *BootstrapPlan) CloneVT() *BootstrapPlan {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Warnings = tmpContainer
-	}
-	if rhs := m.RestoredPartitions; rhs != nil {
-		tmpContainer := make([]*qcommitv1.RestoredPartition, len(rhs))
-		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface {
-				CloneVT() *qcommitv1.RestoredPartition
-			}); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*qcommitv1.RestoredPartition)
-			}
-		}
-		r.RestoredPartitions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -401,7 +383,6 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.IsLoadIndivisible = m.IsLoadIndivisible
 	r.HasAncestorObjects = m.HasAncestorObjects
 	r.OldestAncestor = m.OldestAncestor.CloneVT()
-	r.HistoryErasureAgeMs = m.HistoryErasureAgeMs
 	r.Divergence = m.Divergence
 	r.BucketGap = m.BucketGap
 	r.IsBucketUnchecked = m.IsBucketUnchecked
@@ -409,9 +390,6 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.CompactionError = m.CompactionError
 	r.CollectionError = m.CollectionError
 	r.ScrubError = m.ScrubError
-	r.HasRoutingKeys = m.HasRoutingKeys
-	r.RoutingKeyStep = m.RoutingKeyStep
-	r.RefusedRoutingKeyStep = m.RefusedRoutingKeyStep
 	if rhs := m.AwaitedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -537,7 +515,6 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Process = m.Process.CloneVT()
 	r.IsStoreUnconfirmed = m.IsStoreUnconfirmed
 	r.LastManifestKey = m.LastManifestKey
-	r.LastIndexKey = m.LastIndexKey
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -588,7 +565,6 @@ func (m *ProcessReport) CloneVT() *ProcessReport {
 	r.HasUnexpectedVersioning = m.HasUnexpectedVersioning
 	r.MeanCommitSeconds = m.MeanCommitSeconds
 	r.DiskError = m.DiskError
-	r.UnreadyReason = m.UnreadyReason
 	if rhs := m.CommitLatency; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *qcommitv1.LatencyQuantiles
@@ -639,9 +615,7 @@ func (m *ReportReply) CloneVT() *ReportReply {
 	r.RedirectAddress = m.RedirectAddress
 	r.BucketState = m.BucketState
 	r.LastManifestKey = m.LastManifestKey
-	r.LastIndexKey = m.LastIndexKey
 	r.HasRecordedErasureHolders = m.HasRecordedErasureHolders
-	r.MinimumTenantVersion = m.MinimumTenantVersion
 	if rhs := m.Hints; rhs != nil {
 		tmpContainer := make([]*LeaderHint, len(rhs))
 		for k, v := range rhs {
@@ -742,7 +716,6 @@ func (m *LostNodes) CloneVT() *LostNodes {
 	r := new(LostNodes)
 	r.MapEpoch = m.MapEpoch
 	r.Generation = m.Generation
-	r.MinimumTenantVersion = m.MinimumTenantVersion
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -797,7 +770,6 @@ func (m *IndexPagesRequest) CloneVT() *IndexPagesRequest {
 	r := new(IndexPagesRequest)
 	r.File = m.File.CloneVT()
 	r.Offset = m.Offset
-	r.IsRoutine = m.IsRoutine
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1213,33 +1185,6 @@ func (m *ControlMessage_Finalization) CloneVT() isControlMessage_Content {
 	return r
 }
 
-func (m *ControlMessage_TenantRequest) CloneVT() isControlMessage_Content {
-	if m == nil {
-		return (*ControlMessage_TenantRequest)(nil)
-	}
-	r := new(ControlMessage_TenantRequest)
-	r.TenantRequest = m.TenantRequest.CloneVT()
-	return r
-}
-
-func (m *ControlMessage_TenantResponse) CloneVT() isControlMessage_Content {
-	if m == nil {
-		return (*ControlMessage_TenantResponse)(nil)
-	}
-	r := new(ControlMessage_TenantResponse)
-	r.TenantResponse = m.TenantResponse.CloneVT()
-	return r
-}
-
-func (m *ControlMessage_EnableRoutingKeys) CloneVT() isControlMessage_Content {
-	if m == nil {
-		return (*ControlMessage_EnableRoutingKeys)(nil)
-	}
-	r := new(ControlMessage_EnableRoutingKeys)
-	r.EnableRoutingKeys = m.EnableRoutingKeys
-	return r
-}
-
 func (m *NodeRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1452,39 +1397,6 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.InitialTenantVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialTenantVersion))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc0
-	}
-	if m.RoutingKeyVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutingKeyVersion))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.RoutingKeyStep != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutingKeyStep))
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xf8
-	}
-	if m.HasRoutingKeys {
-		i--
-		if m.HasRoutingKeys {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xf0
 	}
 	if len(m.AncestorErasures) > 0 {
 		for iNdEx := len(m.AncestorErasures) - 1; iNdEx >= 0; iNdEx-- {
@@ -1829,16 +1741,6 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TenantHead != nil {
-		size, err := m.TenantHead.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3a
-	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1915,32 +1817,6 @@ func (m *BootstrapPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.RestoredPartitions) > 0 {
-		for iNdEx := len(m.RestoredPartitions) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.RestoredPartitions[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.RestoredPartitions[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xc2
-		}
 	}
 	if m.OriginId != 0 {
 		i -= 8
@@ -2223,32 +2099,6 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RefusedRoutingKeyStep != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedRoutingKeyStep))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.RoutingKeyStep != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutingKeyStep))
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xf8
-	}
-	if m.HasRoutingKeys {
-		i--
-		if m.HasRoutingKeys {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.AwaitsStore {
 		i--
 		if m.AwaitsStore {
@@ -2496,13 +2346,6 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
-	}
-	if m.HistoryErasureAgeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryErasureAgeMs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.OldestAncestor != nil {
 		size, err := m.OldestAncestor.MarshalToSizedBufferVT(dAtA[:i])
@@ -2771,15 +2614,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.LastIndexKey) > 0 {
-		i -= len(m.LastIndexKey)
-		copy(dAtA[i:], m.LastIndexKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastIndexKey)))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xf2
 	}
 	if len(m.LastManifestKey) > 0 {
 		i -= len(m.LastManifestKey)
@@ -3084,15 +2918,6 @@ func (m *ProcessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnreadyReason) > 0 {
-		i -= len(m.UnreadyReason)
-		copy(dAtA[i:], m.UnreadyReason)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadyReason)))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf2
-	}
 	if len(m.DiskError) > 0 {
 		i -= len(m.DiskError)
 		copy(dAtA[i:], m.DiskError)
@@ -3235,22 +3060,6 @@ func (m *ReportReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MinimumTenantVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinimumTenantVersion))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc0
-	}
-	if len(m.LastIndexKey) > 0 {
-		i -= len(m.LastIndexKey)
-		copy(dAtA[i:], m.LastIndexKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastIndexKey)))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xf2
 	}
 	if len(m.LastManifestKey) > 0 {
 		i -= len(m.LastManifestKey)
@@ -3527,11 +3336,6 @@ func (m *LostNodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MinimumTenantVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinimumTenantVersion))
-		i--
-		dAtA[i] = 0x38
-	}
 	if len(m.GroupsWithoutStore) > 0 {
 		for iNdEx := len(m.GroupsWithoutStore) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3653,16 +3457,6 @@ func (m *IndexPagesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsRoutine {
-		i--
-		if m.IsRoutine {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
 	}
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
@@ -4687,74 +4481,6 @@ func (m *ControlMessage_ForceGroups) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControlMessage_EnableRoutingKeys) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControlMessage_EnableRoutingKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnableRoutingKeys))
-	i--
-	dAtA[i] = 0xb
-	i--
-	dAtA[i] = 0xf0
-	return len(dAtA) - i, nil
-}
-func (m *ControlMessage_TenantRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControlMessage_TenantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.TenantRequest != nil {
-		size, err := m.TenantRequest.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc2
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc2
-	}
-	return len(dAtA) - i, nil
-}
-func (m *ControlMessage_TenantResponse) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControlMessage_TenantResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.TenantResponse != nil {
-		size, err := m.TenantResponse.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xca
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xca
-	}
-	return len(dAtA) - i, nil
-}
 func (m *NodeRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4892,18 +4618,6 @@ func (m *GroupRecord) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasRoutingKeys {
-		n += 3
-	}
-	if m.RoutingKeyStep != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutingKeyStep))
-	}
-	if m.RoutingKeyVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutingKeyVersion))
-	}
-	if m.InitialTenantVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.InitialTenantVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5006,10 +4720,6 @@ func (m *MapUpdate) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.TenantHead != nil {
-		l = m.TenantHead.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5044,18 +4754,6 @@ func (m *BootstrapPlan) SizeVT() (n int) {
 	}
 	if m.OriginId != 0 {
 		n += 10
-	}
-	if len(m.RestoredPartitions) > 0 {
-		for _, e := range m.RestoredPartitions {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5203,9 +4901,6 @@ func (m *GroupReport) SizeVT() (n int) {
 		l = m.OldestAncestor.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HistoryErasureAgeMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryErasureAgeMs))
-	}
 	if m.Damage != nil {
 		if size, ok := interface{}(m.Damage).(interface {
 			SizeVT() int
@@ -5288,15 +4983,6 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.AwaitsStore {
 		n += 3
-	}
-	if m.HasRoutingKeys {
-		n += 3
-	}
-	if m.RoutingKeyStep != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoutingKeyStep))
-	}
-	if m.RefusedRoutingKeyStep != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedRoutingKeyStep))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5457,10 +5143,6 @@ func (m *NodeReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.LastIndexKey)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5498,10 +5180,6 @@ func (m *ProcessReport) SizeVT() (n int) {
 		n += 9
 	}
 	l = len(m.DiskError)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.UnreadyReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5563,13 +5241,6 @@ func (m *ReportReply) SizeVT() (n int) {
 	l = len(m.LastManifestKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.LastIndexKey)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.MinimumTenantVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinimumTenantVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5658,9 +5329,6 @@ func (m *LostNodes) SizeVT() (n int) {
 	if len(m.GroupsWithoutStore) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.GroupsWithoutStore)*8)) + len(m.GroupsWithoutStore)*8
 	}
-	if m.MinimumTenantVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinimumTenantVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5696,9 +5364,6 @@ func (m *IndexPagesRequest) SizeVT() (n int) {
 	}
 	if m.Offset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
-	}
-	if m.IsRoutine {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6198,43 +5863,6 @@ func (m *ControlMessage_ForceGroups) SizeVT() (n int) {
 	_ = l
 	if m.ForceGroups != nil {
 		l = m.ForceGroups.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
-	return n
-}
-func (m *ControlMessage_EnableRoutingKeys) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.EnableRoutingKeys))
-	return n
-}
-func (m *ControlMessage_TenantRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.TenantRequest != nil {
-		l = m.TenantRequest.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
-	return n
-}
-func (m *ControlMessage_TenantResponse) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.TenantResponse != nil {
-		l = m.TenantResponse.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -7078,83 +6706,6 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 190:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRoutingKeys", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRoutingKeys = bool(v != 0)
-		case 191:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKeyStep", wireType)
-			}
-			m.RoutingKeyStep = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoutingKeyStep |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 192:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKeyVersion", wireType)
-			}
-			m.RoutingKeyVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoutingKeyVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InitialTenantVersion", wireType)
-			}
-			m.InitialTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InitialTenantVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7681,42 +7232,6 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantHead", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.TenantHead == nil {
-				m.TenantHead = &TenantHead{}
-			}
-			if err := m.TenantHead.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7912,48 +7427,6 @@ func (m *BootstrapPlan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OriginId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 72:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoredPartitions", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RestoredPartitions = append(m.RestoredPartitions, &qcommitv1.RestoredPartition{})
-			if unmarshal, ok := interface{}(m.RestoredPartitions[len(m.RestoredPartitions)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RestoredPartitions[len(m.RestoredPartitions)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8846,25 +8319,6 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HistoryErasureAgeMs", wireType)
-			}
-			m.HistoryErasureAgeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HistoryErasureAgeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
@@ -9609,64 +9063,6 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsStore = bool(v != 0)
-		case 190:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRoutingKeys", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRoutingKeys = bool(v != 0)
-		case 191:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKeyStep", wireType)
-			}
-			m.RoutingKeyStep = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoutingKeyStep |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 192:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusedRoutingKeyStep", wireType)
-			}
-			m.RefusedRoutingKeyStep = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RefusedRoutingKeyStep |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10662,38 +10058,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastManifestKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 174:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexKey", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastIndexKey = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10912,38 +10276,6 @@ func (m *ProcessReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DiskError = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyReason", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnreadyReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11288,57 +10620,6 @@ func (m *ReportReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastManifestKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 174:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexKey", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastIndexKey = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinimumTenantVersion", wireType)
-			}
-			m.MinimumTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinimumTenantVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11866,25 +11147,6 @@ func (m *LostNodes) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GroupsWithoutStore", wireType)
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinimumTenantVersion", wireType)
-			}
-			m.MinimumTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinimumTenantVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12090,26 +11352,6 @@ func (m *IndexPagesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRoutine", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRoutine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13912,108 +13154,6 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 				m.Content = &ControlMessage_ForceGroups{ForceGroups: v}
 			}
 			iNdEx = postIndex
-		case 190:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnableRoutingKeys", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Content = &ControlMessage_EnableRoutingKeys{EnableRoutingKeys: v}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantRequest", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Content.(*ControlMessage_TenantRequest); ok {
-				if err := oneof.TenantRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &TenantRequest{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Content = &ControlMessage_TenantRequest{TenantRequest: v}
-			}
-			iNdEx = postIndex
-		case 201:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantResponse", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Content.(*ControlMessage_TenantResponse); ok {
-				if err := oneof.TenantResponse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &TenantResponse{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Content = &ControlMessage_TenantResponse{TenantResponse: v}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14889,83 +14029,6 @@ func (m *GroupRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 190:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRoutingKeys", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRoutingKeys = bool(v != 0)
-		case 191:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKeyStep", wireType)
-			}
-			m.RoutingKeyStep = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoutingKeyStep |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 192:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKeyVersion", wireType)
-			}
-			m.RoutingKeyVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoutingKeyVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InitialTenantVersion", wireType)
-			}
-			m.InitialTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InitialTenantVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15496,42 +14559,6 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantHead", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.TenantHead == nil {
-				m.TenantHead = &TenantHead{}
-			}
-			if err := m.TenantHead.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15730,48 +14757,6 @@ func (m *BootstrapPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OriginId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 72:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoredPartitions", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RestoredPartitions = append(m.RestoredPartitions, &qcommitv1.RestoredPartition{})
-			if unmarshal, ok := interface{}(m.RestoredPartitions[len(m.RestoredPartitions)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RestoredPartitions[len(m.RestoredPartitions)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16684,25 +15669,6 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HistoryErasureAgeMs", wireType)
-			}
-			m.HistoryErasureAgeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HistoryErasureAgeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
@@ -17467,64 +16433,6 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsStore = bool(v != 0)
-		case 190:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRoutingKeys", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRoutingKeys = bool(v != 0)
-		case 191:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKeyStep", wireType)
-			}
-			m.RoutingKeyStep = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoutingKeyStep |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 192:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusedRoutingKeyStep", wireType)
-			}
-			m.RefusedRoutingKeyStep = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RefusedRoutingKeyStep |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18536,42 +17444,6 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastManifestKey = stringValue
 			iNdEx = postIndex
-		case 174:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexKey", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.LastIndexKey = stringValue
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18798,42 +17670,6 @@ func (m *ProcessReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.DiskError = stringValue
-			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyReason", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.UnreadyReason = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -19186,61 +18022,6 @@ func (m *ReportReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastManifestKey = stringValue
 			iNdEx = postIndex
-		case 174:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexKey", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.LastIndexKey = stringValue
-			iNdEx = postIndex
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinimumTenantVersion", wireType)
-			}
-			m.MinimumTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinimumTenantVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19772,25 +18553,6 @@ func (m *LostNodes) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GroupsWithoutStore", wireType)
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinimumTenantVersion", wireType)
-			}
-			m.MinimumTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinimumTenantVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19996,26 +18758,6 @@ func (m *IndexPagesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRoutine", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRoutine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21821,108 +20563,6 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Content = &ControlMessage_ForceGroups{ForceGroups: v}
-			}
-			iNdEx = postIndex
-		case 190:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnableRoutingKeys", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Content = &ControlMessage_EnableRoutingKeys{EnableRoutingKeys: v}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantRequest", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Content.(*ControlMessage_TenantRequest); ok {
-				if err := oneof.TenantRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &TenantRequest{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Content = &ControlMessage_TenantRequest{TenantRequest: v}
-			}
-			iNdEx = postIndex
-		case 201:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantResponse", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Content.(*ControlMessage_TenantResponse); ok {
-				if err := oneof.TenantResponse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &TenantResponse{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Content = &ControlMessage_TenantResponse{TenantResponse: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -116,20 +116,12 @@ type Manifest struct {
 	DedupWatermarkGaps []*TimeGap `protobuf:"bytes,80,rep,name=dedup_watermark_gaps,json=dedupWatermarkGaps,proto3" json:"dedup_watermark_gaps,omitempty"`
 	// Sorted by ascending time and descending age.
 	ClockSamples []*ClockSample `protobuf:"bytes,81,rep,name=clock_samples,json=clockSamples,proto3" json:"clock_samples,omitempty"`
-	// The last_commit_time of the last flush that had a session.
+	// The last_commit_time of the last flush that had a run.
 	LastCommitTime int64 `protobuf:"varint,73,opt,name=last_commit_time,json=lastCommitTime,proto3" json:"last_commit_time,omitempty"`
 	// Up to 16 consecutive histories that precede history_version, oldest first. Release 0.3 discards them.
 	EarlierHistories []*History `protobuf:"bytes,74,rep,name=earlier_histories,json=earlierHistories,proto3" json:"earlier_histories,omitempty"`
-	// The range is one of routing hashes under keyspace.Keyed.
-	HasRoutingKeys bool `protobuf:"varint,90,opt,name=has_routing_keys,json=hasRoutingKeys,proto3" json:"has_routing_keys,omitempty"`
-	// It only grows. While it is odd and has_routing_keys is false, the partition has no session ID with a routing key,
-	// and accepts none.
-	RoutingKeyStep uint32 `protobuf:"varint,91,opt,name=routing_key_step,json=routingKeyStep,proto3" json:"routing_key_step,omitempty"`
-	// The highest version in the cluster when it enabled routing keys. The sessions with routing keys get higher ones,
-	// because another partition may have erased a session with the same ID.
-	RoutingKeyVersion uint64 `protobuf:"varint,92,opt,name=routing_key_version,json=routingKeyVersion,proto3" json:"routing_key_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -307,27 +299,6 @@ func (x *Manifest) GetEarlierHistories() []*History {
 		return x.EarlierHistories
 	}
 	return nil
-}
-
-func (x *Manifest) GetHasRoutingKeys() bool {
-	if x != nil {
-		return x.HasRoutingKeys
-	}
-	return false
-}
-
-func (x *Manifest) GetRoutingKeyStep() uint32 {
-	if x != nil {
-		return x.RoutingKeyStep
-	}
-	return 0
-}
-
-func (x *Manifest) GetRoutingKeyVersion() uint64 {
-	if x != nil {
-		return x.RoutingKeyVersion
-	}
-	return 0
 }
 
 // TimeGap is a range of Unix microseconds. Both bounds are exclusive.
@@ -1402,12 +1373,8 @@ type Edit struct {
 	BaseAge      int64  `protobuf:"varint,81,opt,name=base_age,json=baseAge,proto3" json:"base_age,omitempty"`
 	// Unless 0, adds a clock sample.
 	OldestCommitTime int64 `protobuf:"varint,82,opt,name=oldest_commit_time,json=oldestCommitTime,proto3" json:"oldest_commit_time,omitempty"`
-	// These raise the manifest's fields of the same meaning.
-	EnablesRoutingKeys bool   `protobuf:"varint,90,opt,name=enables_routing_keys,json=enablesRoutingKeys,proto3" json:"enables_routing_keys,omitempty"`
-	RoutingKeyStep     uint32 `protobuf:"varint,91,opt,name=routing_key_step,json=routingKeyStep,proto3" json:"routing_key_step,omitempty"`
-	RoutingKeyVersion  uint64 `protobuf:"varint,92,opt,name=routing_key_version,json=routingKeyVersion,proto3" json:"routing_key_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
@@ -1569,27 +1536,6 @@ func (x *Edit) GetBaseAge() int64 {
 func (x *Edit) GetOldestCommitTime() int64 {
 	if x != nil {
 		return x.OldestCommitTime
-	}
-	return 0
-}
-
-func (x *Edit) GetEnablesRoutingKeys() bool {
-	if x != nil {
-		return x.EnablesRoutingKeys
-	}
-	return false
-}
-
-func (x *Edit) GetRoutingKeyStep() uint32 {
-	if x != nil {
-		return x.RoutingKeyStep
-	}
-	return 0
-}
-
-func (x *Edit) GetRoutingKeyVersion() uint64 {
-	if x != nil {
-		return x.RoutingKeyVersion
 	}
 	return 0
 }
@@ -1860,66 +1806,11 @@ func (x *History) GetLastCommitTime() int64 {
 	return 0
 }
 
-// HistoryRecord keeps what one collection has removed from a partition, until the history window has passed.
-type HistoryRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replaced manifests of one range, oldest first. There is at least one.
-	Manifests []*Manifest `protobuf:"bytes,1,rep,name=manifests,proto3" json:"manifests,omitempty"`
-	// The keys that no later manifest needs, and whose replacements were confirmed.
-	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HistoryRecord) Reset() {
-	*x = HistoryRecord{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistoryRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistoryRecord) ProtoMessage() {}
-
-func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
-func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *HistoryRecord) GetManifests() []*Manifest {
-	if x != nil {
-		return x.Manifests
-	}
-	return nil
-}
-
-func (x *HistoryRecord) GetKeys() []string {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
 var File_qcommit_internal_format_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x88\t\n" +
+	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x84\b\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1947,10 +1838,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x14dedup_watermark_gaps\x18P \x03(\v2\x19.qcommit.internal.TimeGapR\x12dedupWatermarkGaps\x12B\n" +
 	"\rclock_samples\x18Q \x03(\v2\x1d.qcommit.internal.ClockSampleR\fclockSamples\x12(\n" +
 	"\x10last_commit_time\x18I \x01(\x03R\x0elastCommitTime\x12F\n" +
-	"\x11earlier_histories\x18J \x03(\v2\x19.qcommit.internal.HistoryR\x10earlierHistories\x12(\n" +
-	"\x10has_routing_keys\x18Z \x01(\bR\x0ehasRoutingKeys\x12(\n" +
-	"\x10routing_key_step\x18[ \x01(\rR\x0eroutingKeyStep\x12.\n" +
-	"\x13routing_key_version\x18\\ \x01(\x04R\x11routingKeyVersion\"1\n" +
+	"\x11earlier_histories\x18J \x03(\v2\x19.qcommit.internal.HistoryR\x10earlierHistories\"1\n" +
 	"\aTimeGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\"3\n" +
@@ -2052,7 +1940,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
-	"generation\"\xa3\b\n" +
+	"generation\"\x97\a\n" +
 	"\x04Edit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2079,10 +1967,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rexpiry_window\x18H \x01(\x03R\fexpiryWindow\x12$\n" +
 	"\x0ebase_log_index\x18P \x01(\x04R\fbaseLogIndex\x12\x19\n" +
 	"\bbase_age\x18Q \x01(\x03R\abaseAge\x12,\n" +
-	"\x12oldest_commit_time\x18R \x01(\x03R\x10oldestCommitTime\x120\n" +
-	"\x14enables_routing_keys\x18Z \x01(\bR\x12enablesRoutingKeys\x12(\n" +
-	"\x10routing_key_step\x18[ \x01(\rR\x0eroutingKeyStep\x12.\n" +
-	"\x13routing_key_version\x18\\ \x01(\x04R\x11routingKeyVersion\"\x80\x01\n" +
+	"\x12oldest_commit_time\x18R \x01(\x03R\x10oldestCommitTime\"\x80\x01\n" +
 	"\x0fDedupRelocation\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x06source\x128\n" +
 	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\xc1\x02\n" +
@@ -2101,10 +1986,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\aHistory\x12'\n" +
 	"\x0fhistory_version\x18\x01 \x01(\x04R\x0ehistoryVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12(\n" +
-	"\x10last_commit_time\x18\x03 \x01(\x03R\x0elastCommitTime\"]\n" +
-	"\rHistoryRecord\x128\n" +
-	"\tmanifests\x18\x01 \x03(\v2\x1a.qcommit.internal.ManifestR\tmanifests\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keysB2Z0github.com/qcommit/qcommit/internal/gen/formatpbb\x06proto3"
+	"\x10last_commit_time\x18\x03 \x01(\x03R\x0elastCommitTimeB2Z0github.com/qcommit/qcommit/internal/gen/formatpbb\x06proto3"
 
 var (
 	file_qcommit_internal_format_proto_rawDescOnce sync.Once
@@ -2119,7 +2001,7 @@ func file_qcommit_internal_format_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_format_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qcommit_internal_format_proto_goTypes = []any{
 	(QuarantinedObject_State)(0), // 0: qcommit.internal.QuarantinedObject.State
 	(*Manifest)(nil),             // 1: qcommit.internal.Manifest
@@ -2140,7 +2022,6 @@ var file_qcommit_internal_format_proto_goTypes = []any{
 	(*FlushEdit)(nil),            // 16: qcommit.internal.FlushEdit
 	(*CompactionEdit)(nil),       // 17: qcommit.internal.CompactionEdit
 	(*History)(nil),              // 18: qcommit.internal.History
-	(*HistoryRecord)(nil),        // 19: qcommit.internal.HistoryRecord
 }
 var file_qcommit_internal_format_proto_depIdxs = []int32{
 	9,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
@@ -2181,12 +2062,11 @@ var file_qcommit_internal_format_proto_depIdxs = []int32{
 	10, // 35: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
 	7,  // 36: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
 	9,  // 37: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	1,  // 38: qcommit.internal.HistoryRecord.manifests:type_name -> qcommit.internal.Manifest
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
@@ -2202,7 +2082,7 @@ func file_qcommit_internal_format_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_format_proto_rawDesc), len(file_qcommit_internal_format_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -416,7 +416,6 @@ func (m *Frame) CloneVT() *Frame {
 	r.EchoedProbeTime = m.EchoedProbeTime
 	r.IsIndexFull = m.IsIndexFull
 	r.Impairments = m.Impairments
-	r.MinimumTenantVersion = m.MinimumTenantVersion
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -1572,13 +1571,6 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.MinimumTenantVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinimumTenantVersion))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
 	if m.FormatVersionLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersionLimit))
 		i--
@@ -2237,9 +2229,6 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.FormatVersionLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatVersionLimit))
-	}
-	if m.MinimumTenantVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinimumTenantVersion))
 	}
 	if m.IsIndexFull {
 		n += 3
@@ -5016,25 +5005,6 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersionLimit |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinimumTenantVersion", wireType)
-			}
-			m.MinimumTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinimumTenantVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7938,25 +7908,6 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersionLimit |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinimumTenantVersion", wireType)
-			}
-			m.MinimumTenantVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinimumTenantVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

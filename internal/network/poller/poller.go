@@ -47,8 +47,6 @@ type Options struct {
 	// receives from any of them. It returns the least time from the start of this pass to the next.
 	// After a positive time, that pass takes place even without input.
 	FinishPass func() time.Duration
-	// UpdateThread runs at the start of each Wait, and returns true if the goroutine is locked to its thread.
-	UpdateThread func() (isLocked bool)
 }
 
 // Poller serves its connections while a goroutine is in Wait. It implements sched.Signal, so an
@@ -154,10 +152,7 @@ func (p *Poller) Wait(ctx context.Context, timeout time.Duration) bool {
 		p.watchedContext = ctx
 		context.AfterFunc(ctx, p.Notify)
 	}
-	// A locked thread cannot run the goroutines that it has woken.
-	if p.options.UpdateThread == nil || !p.options.UpdateThread() {
-		p.selector.requestYield()
-	}
+	p.selector.requestYield()
 	now := time.Now()
 	for deadline := now.Add(timeout); ctx.Err() == nil; {
 		sleepTime := time.Hour

@@ -131,7 +131,7 @@ func (c *admissionController) EndUpload(now time.Duration, upload Upload, isStor
 // ChargeOverhead charges the bytes that admitted commits take beyond the size that Admit was given.
 func (c *admissionController) ChargeOverhead(size int64) {
 	if c.fill >= nearlyEmptyFill {
-		c.takeTokens(size)
+		c.tokens -= float64(size)
 	}
 }
 
@@ -150,7 +150,7 @@ func (c *admissionController) getMaxFill(now time.Duration) float64 {
 // sessionBytes is the unflushed size of its session, clientKey identifies its sender, and quorumFill
 // is the fill of the fullest follower that its quorum needs.
 //
-// Size matters only for the session's share and beside another large commit, so a large commit is not
+// The decision does not depend on size, except for the session's share, so a large commit is not
 // starved by small ones. The buffer can exceed its limit by one commit.
 func (c *admissionController) Admit(
 	now time.Duration, size, sessionBytes int64, clientKey uint64, quorumFill float64,
@@ -165,10 +165,10 @@ func (c *admissionController) Admit(
 		return maximumRetryDelay, false
 	}
 	if fill >= nearlyEmptyFill && !math.IsInf(rate, 1) {
-		if delay := c.getRetryDelay(rate, size, c.clients.isLight(clientBytes)); delay > 0 {
+		if delay := c.getRetryDelay(rate, c.clients.isLight(clientBytes)); delay > 0 {
 			return delay, false
 		}
-		c.takeTokens(size)
+		c.tokens -= float64(size)
 	}
 	c.fill += float64(size) / c.limit
 	c.clients.addBytes(clientKey, float64(size))

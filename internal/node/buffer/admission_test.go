@@ -312,28 +312,3 @@ func TestRateFollowsMovedLeadershipsAtOnce(t *testing.T) {
 		}
 	}
 }
-
-func TestLightClientIsServedAfterLargeCommitOfHeavyClient(t *testing.T) {
-	s := newSimulation(1024*mebibyte, 2, 0.2*inflowRate, 1)
-	s.runUntilThrottled(1)
-	for largeCount := 0; largeCount < 5; s.advanceStep() {
-		if s.offerCommit(16*mebibyte, 0) {
-			largeCount++
-			if !s.offerCommit(commitSize, 99) {
-				t.Fatalf("the light client was refused after large commit %d", largeCount)
-			}
-		}
-	}
-}
-
-func TestLargeCommitOfNewClientExcludesOnlyLargeCommits(t *testing.T) {
-	s := newSimulation(1024*mebibyte, 2, 0.2*inflowRate, 1)
-	s.runUntilThrottled(1)
-	if s.offerCommit(commitSize, 0); !s.offerCommit(16*mebibyte, 97) {
-		t.Fatal("the large commit of a new client was refused")
-	}
-	isLargeAdmitted, isSmallAdmitted := s.offerCommit(16*mebibyte, 98), s.offerCommit(commitSize, 99)
-	if isLargeAdmitted || !isSmallAdmitted {
-		t.Errorf("admitted large = %v, small = %v; expected only the small commit", isLargeAdmitted, isSmallAdmitted)
-	}
-}

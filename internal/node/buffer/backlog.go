@@ -121,11 +121,11 @@ func (l *BacklogLimiter) getRate(now time.Duration) float64 {
 }
 
 // GetRetryDelay returns how long a commit must wait, or 0. The caller passes each admitted commit to ChargeBytes.
-func (l *BacklogLimiter) GetRetryDelay(now time.Duration, size int64, isLightClient bool) time.Duration {
+func (l *BacklogLimiter) GetRetryDelay(now time.Duration, isLightClient bool) time.Duration {
 	rate := l.getRate(now)
 	l.addTokens(now, rate)
-	return l.getRetryDelay(rate, size, isLightClient)
+	return l.getRetryDelay(rate, isLightClient)
 }
 
 // ChargeBytes charges size bytes that enter the backlog.
-func (l *BacklogLimiter) ChargeBytes(size int64) { l.takeTokens(size) }
+func (l *BacklogLimiter) ChargeBytes(size int64) { l.tokens -= float64(size) }

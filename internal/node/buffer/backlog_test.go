@@ -42,11 +42,11 @@ func TestBacklogLimiterThrottlesOnlyWhileSlowUploadsSucceed(t *testing.T) {
 			}
 		}
 		now += test.pause
-		if delay := limiter.GetRetryDelay(now, 1, false); delay != 0 {
+		if delay := limiter.GetRetryDelay(now, false); delay != 0 {
 			t.Errorf("%s: the first commit has the retry delay %v, expected 0", name, delay)
 		}
 		limiter.ChargeBytes(mebibyte)
-		if delay := limiter.GetRetryDelay(now, 1, false); (delay > 0) != test.isThrottling {
+		if delay := limiter.GetRetryDelay(now, false); (delay > 0) != test.isThrottling {
 			t.Errorf("%s: the retry delay is %v, expected isThrottling %v", name, delay, test.isThrottling)
 		}
 	}

@@ -9,8 +9,6 @@ import (
 type tokenBucket struct {
 	tokens     float64 // in bytes; negative after a commit that was larger than the balance
 	refillTime time.Duration
-	// overdraft is what remains of the deficit after the last commit that was larger than capacity.
-	capacity, overdraft float64
 }
 
 func (b *tokenBucket) addTokens(now time.Duration, rate float64) {
@@ -19,24 +17,14 @@ func (b *tokenBucket) addTokens(now time.Duration, rate float64) {
 	} else {
 		b.tokens = min(b.tokens+rate*(now-b.refillTime).Seconds(), rate*burstSeconds)
 	}
-	b.refillTime, b.capacity, b.overdraft = now, rate*burstSeconds, min(b.overdraft, max(0, -b.tokens))
+	b.refillTime = now
 }
 
-func (b *tokenBucket) takeTokens(size int64) {
-	if b.tokens -= float64(size); float64(size) > b.capacity {
-		b.overdraft = max(0, -b.tokens)
-	}
-}
-
-// getRetryDelay returns 0 if a commit may take tokens. A light client may overdraw the bucket by its capacity. Its
-// small commits also ignore b.overdraft, because another client's large commit would exclude them for seconds.
-func (b *tokenBucket) getRetryDelay(rate float64, size int64, isLightClient bool) time.Duration {
+// getRetryDelay returns 0 if a commit may take tokens. A light client may overdraw the bucket by its size.
+func (b *tokenBucket) getRetryDelay(rate float64, isLightClient bool) time.Duration {
 	deficit := -b.tokens
 	if isLightClient {
-		deficit -= b.capacity
-		if float64(size) <= b.capacity {
-			deficit -= b.overdraft
-		}
+		deficit -= burstSeconds * rate
 	}
 	if deficit <= 0 {
 		return 0

@@ -40,13 +40,6 @@ import (
 // peerBulkSize is the input from which the event loop leaves reading a peer to another goroutine.
 const peerBulkSize = 96 << 10
 
-// minShortSliceCoreCount gives the event loop, the request poller and the senders a core each. On one core, short time
-// slices make them preempt each other, which raised the p99 by 60%. See journal/threads-and-collections.md.
-const minShortSliceCoreCount = 4
-
-// minReservingCoreCount leaves three cores to the other threads while the event loop has one of its own.
-const minReservingCoreCount = 4
-
 // shutdownTimeout bounds the wait for requests in flight.
 const shutdownTimeout = 3 * time.Second
 
@@ -106,11 +99,6 @@ func Run(ctx context.Context, options Options) error {
 	goruntime.ApplyPolicy(options.planMemory(goruntime.GetCgroupLimit(), goruntime.GetSystemMemorySize()))
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
 	coreCount := goruntime.ReserveProcessors()
-	if coreCount >= minShortSliceCoreCount {
-		if err := goruntime.ShortenTimeSlices(); err != nil {
-			options.Logger.Info("background work can delay requests for a whole time slice", "error", err)
-		}
-	}
 	options.ShardCount = cmp.Or(options.ShardCount, getDefaultShardCount(coreCount))
 	for {
 		if err := runNode(ctx, options, coreCount); !errors.Is(err, node.ErrRetired) {
@@ -146,10 +134,8 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	}
 	// A single event loop reads its peers itself. One of several would delay the frames of the others.
 	var loopPoller *poller.Poller
-	var loopCore cpuusage.CoreReservation
 	if options.ShardCount == 1 {
-		loopPoller, err = poller.New(poller.Options{BulkSize: peerBulkSize, UpdateThread: loopCore.UpdateThread})
-		if err != nil {
+		if loopPoller, err = poller.New(poller.Options{BulkSize: peerBulkSize}); err != nil {
 			return err
 		}
 		defer loopPoller.Close()
@@ -226,19 +212,7 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	goruntime.SetExtraHeap(func() int64 {
-		hasBacklog := running.Partitions().GetBufferUsage().SpilledBytes > 0
-		return options.getExtraHeapSize(running.GetWriteRate(), hasBacklog)
-	})
 	go goruntime.MinimizeIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
-	go options.adjustCaches(ctx, running)
-	if loopPoller != nil && coreCount >= minReservingCoreCount {
-		go func() {
-			if err := loopCore.Run(ctx, coreCount); err != nil {
-				options.Logger.Info("the event loop cannot have a core of its own", "error", err)
-			}
-		}()
-	}
 	return serve(ctx, running, reporter, serverOptions, options.ShutdownDelay, network.ClientListener(), httpListener)
 }
 

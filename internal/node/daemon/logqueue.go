@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/qcommit/qcommit/internal/frontend/diagnostics"
 )
 
 const (
@@ -54,7 +52,6 @@ func (q *LogQueue) writeRecords() {
 	defer close(q.isFinished)
 	logger := slog.New(slog.NewJSONHandler(q.output, nil))
 	for record := <-q.records; record != nil; record = <-q.records {
-		diagnostics.ProcessLog.AddRecord(record)
 		if _, err := q.output.Write(record); err != nil {
 			q.omittedCount.Add(1)
 		} else if count := q.omittedCount.Swap(0); count > 0 {

@@ -47,19 +47,3 @@ func TestDiskCacheIndexFollowsTheMemory(t *testing.T) {
 		}
 	}
 }
-
-func TestHeapTakesSpareMemoryOnlyAtHighRates(t *testing.T) {
-	for _, test := range []struct{ systemSize, writeRate, expectedMiB int64 }{
-		{64 << 30, baseWriteRate, 0}, {64 << 30, baseWriteRate + 1024, 76}, {64 << 30, 1e6, 1536},
-		{4 << 30, 1e6, 409}, {2 << 30, 1e6, 0},
-	} {
-		options := Options{Settings: node.GetDefaultSettings()}
-		options.planMemory(math.MaxInt64, test.systemSize)
-		if actual := options.getExtraHeapSize(float64(test.writeRate), false) >> 20; actual != test.expectedMiB {
-			t.Errorf("%+v: the heap may take %d MiB", test, actual)
-		}
-		if actual := options.getExtraHeapSize(backlogWriteRate, true); actual != 0 {
-			t.Errorf("%+v: the heap may take %d bytes beside a backlog; expected 0", test, actual)
-		}
-	}
-}

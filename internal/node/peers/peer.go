@@ -36,11 +36,9 @@ type Peer struct {
 	RefusesLeadership   bool
 	IsIndexFull         bool
 	// WallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
-	WallTime int64
-	// MinimumTenantVersion is that field of the last frame.
-	MinimumTenantVersion uint64
-	Keepalives           Keepalives
-	Health               Health
+	WallTime   int64
+	Keepalives Keepalives
+	Health     Health
 
 	Outbox Outbox
 	// RetiredNodeIDs is that field of the last frame.
@@ -102,7 +100,6 @@ func (p *Peer) RecordFrame(now time.Duration, frame *rpb.Frame, isLocalIdle bool
 	p.BufferLevel = buffer.DecodeLevel(frame.BufferFill)
 	p.IsIndexFull, p.Health.Flags = frame.IsIndexFull, HealthFlags(frame.Impairments)
 	p.RefusesLeadership, p.WallTime = frame.RefusesLeadership, frame.WallTime
-	p.MinimumTenantVersion = frame.MinimumTenantVersion
 }
 
 // FillFrame sets the nonces, the keepalive flag and the probes of an outgoing frame, whose IsIdle must be set.

@@ -17,7 +17,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
 // GuardedStore is a store that stops the node once a restore has replaced its cluster.
@@ -37,8 +36,6 @@ type Options struct {
 	Logger  *slog.Logger
 	// GetClusterID returns 0 until the node has joined. RequestWrite must follow that change.
 	GetNodeID, GetClusterID func() uint64
-	// GetMinimumTenantVersion is tenanttable.Current.GetMinimumVersion.
-	GetMinimumTenantVersion func() uint64
 	// StopNode receives an error that wraps replication.ErrOldDisk.
 	StopNode func(error)
 }
@@ -54,8 +51,6 @@ type Verifier struct {
 	hasCaughtUp atomic.Bool
 	// hasForeignRecord is true while the record is damaged, or that of a copy, which would retire the next boot.
 	hasForeignRecord atomic.Bool
-	// tenantVersion is that of the bucket's table after the node's start, or nil until it is known.
-	tenantVersion atomic.Pointer[uint64]
 	// nextRoutineWrite is a time.Duration.
 	nextRoutineWrite atomic.Int64
 	suspension       suspensionCheck
@@ -72,11 +67,10 @@ func NewVerifier(options Options) *Verifier {
 func (v *Verifier) GetState(now time.Duration) replication.DiskState {
 	// The suspension check increases the count before it ends the pending state, so these reads have the other order.
 	isPending := v.suspension.isPending(now)
-	count, tenantVersion := v.suspension.count.Load(), v.tenantVersion.Load()
+	count := v.suspension.count.Load()
 	return replication.DiskState{
 		IsVerified: v.isVerified.Load(), IsBlocked: isPending || v.options.Store.HasFenceNotice(),
 		HasUnverifiedSuspension: isPending || v.suspension.verifiedCount.Load() != count, SuspensionCount: count,
-		MayLackTenantChanges: tenantVersion == nil || *tenantVersion > v.options.GetMinimumTenantVersion(),
 	}
 }
 
@@ -104,11 +98,7 @@ func (v *Verifier) Run(ctx context.Context) {
 		v.suspension.run(ctx)
 		return nil
 	})
-	tasks.Go(func() error {
-		v.readTenantVersion(ctx)
-		return nil
-	})
-	defer func() { _ = tasks.Wait() }() // The tasks return no error.
+	defer func() { _ = tasks.Wait() }() // The task returns no error.
 	var written *rpb.Position
 	for isWriteRequested := true; ctx.Err() == nil; {
 		position := v.getPosition()
@@ -131,20 +121,6 @@ func (v *Verifier) Run(ctx context.Context) {
 			(err == nil || !isWriteRequested) {
 			isWriteRequested = v.waitForWriteRequest(ctx, written)
 		}
-	}
-}
-
-// readTenantVersion reveals old disks that lack a revocation or a hold, which no manifest records. It leaves the
-// minimum to the controller, because a minimum that no table reaches would stop the whole cluster.
-func (v *Verifier) readTenantVersion(ctx context.Context) {
-	for ctx.Err() == nil {
-		objects, err := bucket.ListTenantObjects(ctx, v.options.Store)
-		if err == nil {
-			v.tenantVersion.Store(new(objects.GetVersion()))
-			return
-		}
-		// The tenant table's uploader logs the failures of the same call, and the loop condition checks ctx.
-		_ = sched.Sleep(ctx, v.options.Runtime, timeouts.StoreRetryDelay)
 	}
 }
 

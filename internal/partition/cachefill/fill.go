@@ -22,11 +22,11 @@ import (
 // replicas delay the syncs of the WAL and the release of the buffer.
 const maxCopiedBacklogSize = 256 << 20
 
-// shouldFillCache lets a follower yield to a slow disk, but not to a shortage of processor time. Leaderships move just
-// then, and a commit that the new leader has not copied costs far more processor time as a store call.
+// shouldFillCache is more often true for a leader. It serves the reads, and each commit that it does not copy costs
+// more processor time as a store call. A follower's copy only prepares for a failover, and yields to a high load.
 func (s *Scheduler) shouldFillCache(isLeading bool) bool {
 	return s.node.DiskCache.IsEnabled() && s.node.Budget.GetUsage().SpilledBytes <= maxCopiedBacklogSize &&
-		(isLeading || !s.node.Scheduler.IsDiskBusy())
+		(isLeading || !s.node.Scheduler.IsDiskBusy() && !s.congestion.isActive(s.host.Now()))
 }
 
 // updatePinLimit lets followers keep entries in memory only while a cacheFill will use them.
@@ -98,20 +98,6 @@ func (q *cacheFillQueue) cancelTasks() {
 // messages, and the memtables that accumulate meanwhile would make each fill longer than the one before.
 func (s *Scheduler) getCacheFillTimeout() time.Duration {
 	return min(timeouts.CacheFill, s.node.Settings.Get().GetEraseSchedule().MaxPause)
-}
-
-// waitForFinalFill lets all copies of the node run at full speed after half of the timeout. A paced copy cannot make up
-// for the time in which it had no processor, so on a saturated node it is slower than the inflow. See journal/cache.md.
-func (s *Scheduler) waitForFinalFill(ctx context.Context, task *cacheFillTask) {
-	if task == nil {
-		return
-	}
-	halfTimeout := s.getCacheFillTimeout() / 2
-	if _, err := task.finished.Wait(ctx, halfTimeout); err != nil {
-		s.overdueCount.Add(1)
-		defer s.overdueCount.Add(-1)
-	}
-	task.waitOrCancel(ctx, halfTimeout)
 }
 
 // StartEarlyFill copies a memtable while the leader uploads it, so that its entries leave memory early.
@@ -192,22 +178,17 @@ func (f *cacheFill) copyMemtable(ctx context.Context, index int) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	rates := f.scheduler.node.Scheduler
-	schedule := rates.NewSchedule(rates.GetRate(pacing.CacheFill), pacing.NoDeadline)
-	ctx = pacing.WithSchedule(ctx, schedule)
-	source := replica.NewSource(f.memtables[index], keyspace.GetSessionRange(f.manifest), pacing.NewPacer(ctx))
+	pacer := f.scheduler.node.Scheduler.NewPacer(ctx, pacing.CacheFill)
+	source := replica.NewSource(f.memtables[index], keyspace.GetRange(f.manifest), pacer)
 	defer source.Close()
 	defer source.ReleaseEntries()
 	if err := source.ReadEntries(f.log); err != nil {
 		return err
 	}
-	writer := f.scheduler.node.DiskCache.NewWriterWithPacer(ctx, pacing.NewPacer(ctx))
+	writer := f.scheduler.node.DiskCache.NewWriter(ctx)
 	for change := range source.YieldUnsortedChanges {
 		if writer.Err() != nil {
 			break
-		}
-		if f.scheduler.overdueCount.Load() > 0 {
-			schedule.RemoveLimit()
 		}
 		rewrite := f.describeRewrite(index, change)
 		if rewrite.Version != 0 {

@@ -5,7 +5,6 @@ package cachefill
 import (
 	"context"
 	"iter"
-	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/partition/replica"
@@ -16,10 +15,8 @@ import (
 // Service is what the Schedulers of a node share. It is safe for concurrent use.
 type Service struct {
 	// copyLock admits one memtable at a time, and so bounds the log entries in memory.
-	copyLock *sched.Semaphore
-	// overdueCount is the number of releases that have waited for a fill for over half of their timeout.
-	overdueCount atomic.Int32
-	congestion   congestion
+	copyLock   *sched.Semaphore
+	congestion congestion
 }
 
 // NewService returns the Service of one node.
@@ -70,7 +67,7 @@ func (s *Scheduler) NewReplica(state *replica.State, isReady func() bool) *Repli
 func (r *Replica) StartFinalFill(sealIndex uint64) (wait func(context.Context)) {
 	r.startCacheFill(sealIndex)
 	task := r.cacheFills.findLastTask(sealIndex)
-	return func(ctx context.Context) { r.scheduler.waitForFinalFill(ctx, task) }
+	return func(ctx context.Context) { task.waitOrCancel(ctx, r.scheduler.getCacheFillTimeout()) }
 }
 
 // CancelTasks precedes the release of the replica's whole state.

@@ -208,13 +208,7 @@ func (r StoredRange) ExtractSessions() ([]*Session, error) {
 	for _, session := range r.snapshotSessions {
 		sessions[session.ID] = &session
 	}
-	scheme := r.replicas.getCheckpointScheme()
-	_, err := r.replicas.visitEntries(func(entry *raftpb.Entry) error {
-		if logentry.EnablesRoutingKeys(entry) {
-			scheme = keyspace.Keyed
-		}
-		return r.extractEntry(sessions, scheme, entry)
-	})
+	_, err := r.replicas.visitEntries(func(entry *raftpb.Entry) error { return r.extractEntry(sessions, entry) })
 	if err != nil {
 		return nil, err
 	}
@@ -222,11 +216,11 @@ func (r StoredRange) ExtractSessions() ([]*Session, error) {
 	return slices.SortedFunc(maps.Values(sessions), compareIDs), nil
 }
 
-func (r StoredRange) extractEntry(sessions map[string]*Session, scheme keyspace.Scheme, entry *raftpb.Entry) error {
-	reader, own := logentry.ReadRecords(entry), keyspace.SessionRange{Range: r.Range, Scheme: scheme}
+func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.Entry) error {
+	reader := logentry.ReadRecords(entry)
 	var next session.Record
 	for reader.ReadRecord(&next) {
-		if next.Head.Version == 0 || !own.ContainsIDBytes(next.SessionID) {
+		if next.Head.Version == 0 || !r.ContainsSession(keyspace.HashSessionIDBytes(next.SessionID)) {
 			continue
 		}
 		session := sessions[string(next.SessionID)]

@@ -236,11 +236,3 @@ func (s replicaSet) ReadEntryData(index uint64, offset, size int) ([]byte, error
 func newDamageError(index uint64) error {
 	return fmt.Errorf("%w: log index %d is damaged in every directory", logstore.ErrCorrupt, index)
 }
-
-// getCheckpointScheme returns the scheme of the newest log's checkpoint.
-func (s replicaSet) getCheckpointScheme() keyspace.Scheme {
-	if len(s) == 0 {
-		return keyspace.Plain
-	}
-	return keyspace.GetScheme(s[0].manifest)
-}

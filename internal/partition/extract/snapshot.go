@@ -32,7 +32,7 @@ func (r *StoredRange) ReadSnapshotObjects(ctx context.Context, runtime sched.Run
 	}
 	completed.Range = r.Range
 	for _, pending := range pendingSessions {
-		if !r.ContainsHash(uint64(keyspace.GetScheme(newest.manifest).GetRoutingHash(pending.ID))) {
+		if !r.ContainsSession(keyspace.HashSessionID(pending.ID)) {
 			continue
 		}
 		session := newSnapshotSession(pending, completed.replicas)

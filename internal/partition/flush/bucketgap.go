@@ -31,17 +31,14 @@ func (s *Service) describeBucketGap(ctx context.Context, manifest *format.Manife
 }
 
 // compareWithBucket loads the newest manifests. For a leader, it also examines a bucket that has none of lineage.
-// known is nil, or a manifest that it need not read.
-func (s *Service) compareWithBucket(
-	ctx context.Context, lineage bucket.Lineage, known *format.Manifest, isLeader bool,
-) checkResult {
+func (s *Service) compareWithBucket(ctx context.Context, lineage bucket.Lineage, isLeader bool) checkResult {
 	// A check makes one call per ancestor of the range. If it started again after each failure, it would
 	// rarely finish on a store that fails often.
 	store := &bucket.RetryingStore{
 		Store: s.node.Store, Runtime: s.node.Runtime, Timeout: timeouts.BucketCheck, OnOutage: func(error) {},
 	}
 	var gap string
-	stored, err := bucket.LoadUnknownManifestsSince(ctx, store, lineage[0], known)
+	stored, err := bucket.LoadManifestsSince(ctx, store, lineage[0])
 	_, isForeign := lineage.FindForeignManifest(stored)
 	isBehind := err == nil && isLeader && !isForeign && !lineage.IsStored(stored)
 	if isBehind {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/shard"
@@ -17,6 +17,25 @@ import (
 )
 
 var errBucketOutdated = errors.New("the bucket may be an older copy")
+
+// manifestKeys holds the keys of the last publications of this process and of the cluster, as strings.
+type manifestKeys struct{ own, cluster atomic.Value }
+
+// GetLastManifestKey returns the last manifest that this process has published, or "". Any task may call it.
+func (s *Service) GetLastManifestKey() string {
+	key, _ := s.manifestKeys.own.Load().(string)
+	return key
+}
+
+// SetClusterManifestKey names a manifest that the bucket must have for a flush to count, or none. Any task may call it.
+func (s *Service) SetClusterManifestKey(key string) { s.manifestKeys.cluster.Store(key) }
+
+// observePublication records when the replica learned of its published manifest.
+func (r *Replica) observePublication() {
+	if s := &r.lineage; s.observed != r.state.Published && !r.state.IsPublicationPending {
+		s.observed, s.observedAt = r.state.Published, r.state.Host.Now()
+	}
+}
 
 // findLocalReplica returns nil if the node has no replica for hash. It runs in a callback of shard.Set.Post.
 func (r *Replica) findLocalReplica(hash uint64) *Replica {
@@ -32,70 +51,46 @@ func (r *Replica) findLocalReplica(hash uint64) *Replica {
 func (r *Replica) findLastPublication() (last *Replica) {
 	for other := range r.shard.IterateNodeFlushes {
 		s := &other.lineage
-		if s.observed.id.LogIndex != 0 && (last == nil || s.observed.learnedAt > last.lineage.observed.learnedAt) {
+		if s.observed.GetLogIndex() != 0 && (last == nil || s.observedAt > last.lineage.observedAt) {
 			last = other
 		}
 	}
 	return last
 }
 
-// listRequiredPublications returns the last publications of r and of the cluster. The second is the one that the
-// controller knows, or that of this node, or both if either can be the newer one. It returns none while writes are
-// suspended. It runs in a callback of shard.Set.Post.
-func (r *Replica) listRequiredPublications() (required []publication) {
+// listRequiredManifests returns the last publications of r, of its node, and that the controller knows. It
+// returns none while writes are suspended. It runs in a callback of shard.Set.Post.
+func (r *Replica) listRequiredManifests() (required []bucket.StoredManifest) {
 	if r.state.Node.AreWritesSuspended(r.state.Host.Now()) {
 		return nil
 	}
-	sources := slices.Compact([]*Replica{r, r.findLastPublication()})
-	// A local replica learns of its partition's publications before the controller does.
-	if remote := r.service.publications.getRemote(); remote != nil && r.findLocalReplica(remote.id.Range.First) == nil {
-		required = append(required, *remote)
-		if last := sources[len(sources)-1]; last != nil && remote.newIndexKey != "" &&
-			remote.learnedAt > last.lineage.observed.learnedAt {
-			sources = sources[:1]
+	for _, source := range slices.Compact([]*Replica{r, r.findLastPublication()}) {
+		if source != nil && source.lineage.observed.GetLogIndex() != 0 {
+			manifest := source.lineage.observed
+			required = append(required, bucket.StoredManifest{ID: format.GetManifestID(manifest), Content: manifest})
 		}
 	}
-	for _, source := range sources {
-		if source != nil && source.lineage.observed.id.LogIndex != 0 {
-			required = append(required, source.lineage.observed)
-		}
+	key, _ := r.service.manifestKeys.cluster.Load().(string)
+	// A local replica learns of its partition's publications before the controller does.
+	if id, isValid := format.ParseManifestKey(key); isValid && r.findLocalReplica(id.Range.First) == nil {
+		required = append(required, bucket.StoredManifest{ID: id})
 	}
 	return required
-}
-
-func (t *flushTerm) loadRequiredPublications(ctx context.Context) ([]publication, error) {
-	return shard.RunOnLoop(ctx, t.host.Set(), sched.NoTimeout, func() ([]publication, error) {
-		return t.owner.listRequiredPublications(), nil
-	})
 }
 
 // verifyContinuity fails unless the bucket has the last publications that this node knows. It follows the PUTs of each
 // edit and publication: the store's endpoint can lead to an older copy at any time, and that copy can be current for
 // any one partition. It runs in any task.
 func (t *flushTerm) verifyContinuity(ctx context.Context) error {
-	required, err := t.loadRequiredPublications(ctx)
+	required, err := shard.RunOnLoop(ctx, t.host.Set(), sched.NoTimeout, func() ([]bucket.StoredManifest, error) {
+		return t.owner.listRequiredManifests(), nil
+	})
 	if err != nil {
 		return err
 	}
-	return t.requirePublications(ctx, required)
-}
-
-func (t *flushTerm) requirePublications(ctx context.Context, required []publication) error {
 	return sched.RunConcurrently(t.node.Runtime, len(required), len(required), func(index int) error {
-		if t.hasNewIndexFile(ctx, required[index]) {
-			return nil
-		}
-		return t.requireManifest(ctx, required[index].id, required[index].content)
+		return t.requireManifest(ctx, required[index].ID, required[index].Content)
 	})
-}
-
-// hasNewIndexFile is the cheap proof that the bucket is no copy from before a publication. It is false after any error.
-func (t *flushTerm) hasNewIndexFile(ctx context.Context, required publication) bool {
-	if required.newIndexKey == "" {
-		return false
-	}
-	_, err := t.node.Store.Get(ctx, required.newIndexKey, 0, 1)
-	return err == nil
 }
 
 // verifyEdit precedes the proposal of every edit. written is nil if edit has no objects. Otherwise the check repeats
@@ -117,33 +112,12 @@ func (t *flushTerm) verifyEdit(ctx context.Context, edit *formatpb.Edit, written
 // verifyObjects is verifyContinuity, and then requires the objects in written: the endpoint can have returned from an
 // older copy after their PUTs.
 func (t *flushTerm) verifyObjects(ctx context.Context, edit *formatpb.Edit, written *formatpb.Replacements) error {
-	required, err := t.loadRequiredPublications(ctx)
-	if err != nil {
+	if err := t.verifyContinuity(ctx); err != nil {
 		return err
 	}
-	// The listing of the new objects also shows the previous flush of the same term.
-	var own []publication
-	var ownKeys []string
-	required = slices.DeleteFunc(required, func(previous publication) bool {
-		id, _, _ := format.ParseObjectKey(previous.newIndexKey)
-		isOwn := id.Range == keyspace.GetRange(edit) && id.Generation == edit.Generation && id.Term == written.Term
-		if isOwn {
-			own, ownKeys = append(own, previous), append(ownKeys, previous.newIndexKey)
-		}
-		return isOwn
+	isStored, err := t.service.retryBucketCheck(ctx, func() (bool, error) {
+		return bucket.HasEditObjects(ctx, t.node.Store, edit, written)
 	})
-	if err := t.requirePublications(ctx, required); err != nil {
-		return err
-	}
-	hasObjects := func() (bool, error) { return bucket.HasEditObjects(ctx, t.node.Store, edit, written, ownKeys...) }
-	isStored, err := t.service.retryBucketCheck(ctx, hasObjects)
-	if !isStored && err == nil && len(own) > 0 {
-		if err := t.requirePublications(ctx, own); err != nil {
-			return err
-		}
-		ownKeys = nil
-		isStored, err = t.service.retryBucketCheck(ctx, hasObjects)
-	}
 	if isStored || err != nil {
 		return err
 	}

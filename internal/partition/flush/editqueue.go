@@ -65,6 +65,6 @@ func (q editQueue) mayWaitForFlush(now, maxDelay time.Duration) bool {
 		return false
 	}
 	last := q[len(q)-1].edit
-	isFromSearch := last.GetFence() != nil && last.GetDeletedLogIndex() == 0 || len(last.GetOrphanKeys()) > 0
+	isFromSearch := last.GetFence() != nil || len(last.GetOrphanKeys()) > 0
 	return len(last.GetCompaction().GetInputs()) != 1 && !isFromSearch && now-q[0].submittedAt < maxDelay
 }

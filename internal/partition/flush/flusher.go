@@ -107,7 +107,7 @@ func newFlusher(r *Replica, writer Writer) *flusher {
 	f.lineage = leaderLineage{flushTerm: term, checks: &r.lineage}
 	f.lineage.firstNumber = r.lineage.requestCheck()
 	f.maintenance = maintenance{
-		flushTerm: term, addEdit: f.edits.addEdit, confirmPublication: f.confirmPublication,
+		flushTerm: term, addEdit: f.edits.addEdit, confirmPublication: f.lineage.confirmPublication,
 	}
 	f.expirer = ttlExpirer{maintenance: &f.maintenance, hasChanged: term.node.Runtime.NewSignal()}
 	f.splitter.hasCollectedAncestors = func() bool { return f.maintenance.maintainer.Load().HasCollectedAncestors() }
@@ -138,12 +138,10 @@ func (f *flusher) advance() {
 		f.state.Tree.Manifest().LogIndex >= f.firstManifestIndex {
 		f.maintenance.startTasks()
 		f.node.StartTask(f.expirer.run)
-		f.node.StartTask(f.maintenance.enforcePolicyRetention)
 	}
 	f.expirer.observeState()
 	if !f.state.IsPublicationPending {
-		f.requests.releaseWaiters(f.state.Published.FlushedIndex, f.publisher.completeFlushedIndex, &f.lineage,
-			f.host.Now())
+		f.requests.releaseWaiters(f.state.Published.FlushedIndex, &f.lineage, f.host.Now())
 	}
 	f.edits.releaseEdits(f.state.Tree.Manifest().LogIndex)
 	if len(f.state.Memtables) > 1 || len(f.state.Spilled.Memtables) > 0 {
@@ -187,38 +185,24 @@ func (f *flusher) needsSeal() bool {
 		f.state.Group.GetQuorumLevel().ExceedsFill(buffer.FullFill))
 	return f.uploader.needsEarlySeal(age, splitDelay) || f.sealer.isDue(sealConditions{
 		size: active.Size, sizeLimit: f.node.GetMemtableSize(),
-		age: age, ageLimit: f.node.GetAgeLimit(active.Size) + splitDelay,
+		age: age, ageLimit: f.node.GetFlushInterval() + splitDelay,
 		isRequested: hasWaiter || isUnderPressure || f.splitter.requestedAt > active.FirstWriteAt,
 		canUpload:   len(f.uploader.uploads) < MaxUploadCount && f.uploader.manifestSize.err == nil,
 	})
 }
 
-// confirmPublication precedes each deletion, after which an older manifest copy would name missing objects.
-func (f *flusher) confirmPublication(ctx context.Context) error {
-	f.post(func() { f.publisher.copies.isMainRequested = true })
-	return f.lineage.confirmPublication(ctx)
-}
-
 func (f *flusher) publishIfDue() {
-	isAwaited := len(f.requests) > 0
-	switch {
-	case f.publisher.isPublishing:
-	case !f.isPublicationDue():
-		if f.lineage.mayWriteBucket() && !f.state.IsPublicationPending {
-			f.publisher.completeIfDue(isAwaited, func() { f.owner.lineage.requestCheck() })
-		}
-	case f.lineage.takePublicationCheck():
-		f.publisher.startPublication(isAwaited, f.lineage.recordPublication)
-	}
-}
-
-func (f *flusher) isPublicationDue() bool {
-	if !f.publisher.hasUnstoredManifest() && !f.lineage.needsRepublication {
-		return false
+	if f.publisher.isPublishing || !f.publisher.hasUnstoredManifest() && !f.lineage.needsRepublication {
+		return
 	}
 	isFlushDue := f.state.GetActiveMemtable().Size > 0 || len(f.uploader.uploads) > 0
 	hasNewFlush := f.state.Manifest.FlushedIndex != f.state.Published.FlushedIndex || f.state.IsPublicationPending
-	ageLimit := f.node.GetAgeLimit(f.state.GetActiveMemtable().Size)
-	maxDelay := min(ageLimit, f.node.Settings.Get().GetEraseSchedule().MaxPause)
-	return !isFlushDue || hasNewFlush || !f.edits.mayWaitForFlush(f.host.Now(), maxDelay)
+	maxDelay := min(f.node.FlushInterval, f.node.Settings.Get().GetEraseSchedule().MaxPause)
+	if isFlushDue && !hasNewFlush && f.edits.mayWaitForFlush(f.host.Now(), maxDelay) {
+		return
+	}
+	if !f.lineage.takePublicationCheck() {
+		return
+	}
+	f.publisher.startPublication(func() { f.lineage.needsRepublication = false })
 }

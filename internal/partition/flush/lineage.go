@@ -39,8 +39,9 @@ type lineageState struct {
 	unmatched []bucket.StoredManifest
 	// storedIDs names the manifests that the last answered check has found.
 	storedIDs []format.ManifestID
-	// observed has the published manifest.
-	observed publication
+	// observed is the published manifest, of which the replica learned at observedAt.
+	observed   *format.Manifest
+	observedAt time.Duration
 }
 
 // leaderLineage is the part of the comparison that ends with a flusher.
@@ -77,14 +78,9 @@ func (r *Replica) hasCurrentAnswer() bool {
 	return r.lineage.hasAnswer && r.lineage.answeredCheckAt >= r.state.Group.RejoinCheck().GetVerificationLossTime()
 }
 
-// hasComparedWithBucket reports whether the store has answered both for the partition and for the node's disk. If all
-// voters have restarted, the node must also know of the bucket's tokens and policies. Its frames tell the other voters.
+// hasComparedWithBucket reports whether the store has answered both for the partition and for the node's disk.
 func (r *Replica) hasComparedWithBucket() bool {
-	if !r.hasCurrentAnswer() {
-		return false
-	}
-	disk := r.state.Node.Verifier.GetState(r.state.Host.Now())
-	return disk.IsVerified && (!disk.MayLackTenantChanges || r.state.Group.RejoinCheck().IsLogVerified())
+	return r.hasCurrentAnswer() && r.state.Node.Verifier.GetState(r.state.Host.Now()).IsVerified
 }
 
 func (r *Replica) hasFirstCheckTimedOut() bool {
@@ -124,20 +120,10 @@ func (l *leaderLineage) takePublicationCheck() bool {
 	return true
 }
 
-// recordPublication follows a successful publication. Its check has found the newest index file if hasNewFile is true.
-func (l *leaderLineage) recordPublication(hasNewFile bool) {
-	l.needsRepublication = false
-	if hasNewFile {
-		l.repair.dueAt = l.host.Now() + timeouts.BucketCheckInterval
-	}
-}
-
-// isFlushConfirmed reports whether the bucket has what was published. If that preceded the request, it suffices that
-// the store does not answer.
-func (l *leaderLineage) isFlushConfirmed(waiter flushWaiter, isComplete bool, now time.Duration) bool {
+// isFlushConfirmed reports whether the bucket still has what was published, or does not answer.
+func (l *leaderLineage) isFlushConfirmed(waiter flushWaiter, now time.Duration) bool {
 	isStoreSilent := l.storeError != "" || now-waiter.requestedAt >= timeouts.BucketCheck
-	isFound := isComplete && l.checks.passedNumber >= waiter.checkNumber
-	return !l.needsRepublication && l.bucketGap == "" && (isFound || waiter.checkNumber != 0 && isStoreSilent)
+	return !l.needsRepublication && l.bucketGap == "" && (l.checks.passedNumber >= waiter.checkNumber || isStoreSilent)
 }
 
 // confirmPublication waits for a new check, and fails unless that finds the published manifest in the bucket.
@@ -195,14 +181,8 @@ func (r *Replica) startCheck() {
 	s.lastNumber = s.requestCheck()
 	s.isChecking, s.lastCheckAt = true, r.state.Host.Now()
 	wasPublicationPending := r.state.IsPublicationPending
-	// A publication replaces the manifest that this leader has stored, so only its key matters.
-	var known *format.Manifest
-	if f != nil && f.lineage.publicationNumber == s.lastNumber && len(f.lineage.confirmations) == 0 &&
-		len(f.requests) == 0 {
-		known = f.publisher.stored.content
-	}
 	r.state.Node.StartTask(func() {
-		result := r.service.compareWithBucket(r.state.Node.Context, lineage, known, f != nil)
+		result := r.service.compareWithBucket(r.state.Node.Context, lineage, f != nil)
 		result.wasPublicationPending = wasPublicationPending
 		r.state.Host.Post(func() {
 			s.isChecking = false

@@ -37,13 +37,11 @@ func TestFlushRequestWaitsForThePublicationAndItsCheck(t *testing.T) {
 		flushedIndex, passedNumber uint64
 		lineage                    leaderLineage
 		now                        time.Duration
-		incompleteCount            uint64
 		isReleased                 bool
 	}{
 		"confirmed":        {flushedIndex: 10, passedNumber: 2, isReleased: true},
 		"unpublished":      {flushedIndex: 9, passedNumber: 2, now: time.Hour},
 		"unchecked":        {flushedIndex: 10, passedNumber: 1, now: timeouts.BucketCheck - 1},
-		"incomplete":       {flushedIndex: 10, passedNumber: 2, incompleteCount: 1},
 		"silent store":     {flushedIndex: 10, now: timeouts.BucketCheck, isReleased: true},
 		"failing store":    {flushedIndex: 10, lineage: leaderLineage{storeError: "down"}, isReleased: true},
 		"missing manifest": {flushedIndex: 10, passedNumber: 2, lineage: leaderLineage{needsRepublication: true}},
@@ -52,7 +50,7 @@ func TestFlushRequestWaitsForThePublicationAndItsCheck(t *testing.T) {
 		result := sched.NewFuture[struct{}](sched.NewSystemRuntime())
 		requests := flushRequests{{index: 10, checkNumber: 2, result: result}}
 		test.lineage.checks = &lineageState{passedNumber: test.passedNumber}
-		requests.releaseWaiters(test.flushedIndex, test.flushedIndex-test.incompleteCount, &test.lineage, test.now)
+		requests.releaseWaiters(test.flushedIndex, &test.lineage, test.now)
 		if result.IsSet() != test.isReleased || requests.hasWaiterAfter(9) == test.isReleased {
 			t.Errorf("%s: IsSet is %t with %d waiters, expected %t",
 				name, result.IsSet(), len(requests), test.isReleased)

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/shard"
@@ -30,8 +29,6 @@ type maintenance struct {
 	manifestAppliedAt atomic.Int64
 	// isIndexFull passes replica.State.HasFullIndex to them.
 	isIndexFull atomic.Bool
-	// hasUnflushedWrite passes replica.State.HasUnpublishedWrite to them.
-	hasUnflushedWrite atomic.Bool
 	// maintainer is nil until the maintenance has started.
 	maintainer atomic.Pointer[compaction.Maintainer]
 }
@@ -48,9 +45,7 @@ func (t *maintenance) startTasks() {
 			}
 			options := t.service.maintainerOptions
 			options.EraseDeadline, options.DedupWindow = settings.EraseDeadline, settings.DedupWindow
-			options.IsIndexFull, options.HasUnflushedWrite = t.isIndexFull.Load, t.hasUnflushedWrite.Load
-			options.HistoryWindow = settings.GetHistoryWindow()
-			options.MayKeepHistory = func() bool { return t.node.Formats.IsActive(clusterformat.HistoryWindow) }
+			options.IsIndexFull = t.isIndexFull.Load
 			maintainer := compaction.NewMaintainer(options, t)
 			t.maintainer.Store(maintainer)
 			maintainer.Run(ctx)
@@ -82,7 +77,6 @@ func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 		t.confirmedTime.Store(t.state.Group.GetConfirmedTime().UnixMicro())
 		t.manifestAppliedAt.Store(int64(t.state.ManifestAppliedAt))
 		t.isIndexFull.Store(t.state.HasFullIndex())
-		t.hasUnflushedWrite.Store(t.state.HasUnpublishedWrite())
 		t.state.Tree.Retain()
 		return t.state.Tree, nil
 	})

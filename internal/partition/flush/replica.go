@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/policy"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/partition/replica"
@@ -46,8 +45,6 @@ type Replica struct {
 	lastKeys *tree.KeyAllocator
 	// retention outlives the flushers, so that elections neither postpone nor restart a scan.
 	retention atomic.Pointer[retentionState]
-	// prefixScans is the same for each scan class of the policies. An element is nil until its class has a policy.
-	prefixScans [policy.ScanClassCount]atomic.Pointer[prefixScanState]
 }
 
 // NewReplica returns the Replica of a follower.

@@ -1,7 +1,6 @@
 package flush
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -9,10 +8,8 @@ import (
 
 // flushWaiter is a flush request for the log up to index.
 type flushWaiter struct {
-	index uint64
-	// publishedIndex is the flushed index that was published at the request.
-	publishedIndex uint64
-	result         *sched.Future[struct{}]
+	index  uint64
+	result *sched.Future[struct{}]
 	// checkNumber is 0 if a publication, and therefore a check, follows the request.
 	checkNumber uint64
 	requestedAt time.Duration
@@ -25,15 +22,10 @@ func (r flushRequests) hasWaiterAfter(index uint64) bool {
 	return len(r) > 0 && r[len(r)-1].index > index
 }
 
-// releaseWaiters completes, in order, the requests whose log is published and confirmed by lineage. completeIndex
-// is publisher.completeFlushedIndex.
-func (r *flushRequests) releaseWaiters(
-	flushedIndex, completeIndex uint64, lineage *leaderLineage, now time.Duration,
-) {
+// releaseWaiters completes, in order, the requests whose log is published and confirmed by lineage.
+func (r *flushRequests) releaseWaiters(flushedIndex uint64, lineage *leaderLineage, now time.Duration) {
 	for _, waiter := range *r {
-		// A request without unflushed writes has the index 0, and covers the last publication.
-		isComplete := completeIndex >= cmp.Or(waiter.index, waiter.publishedIndex)
-		if waiter.index > flushedIndex || !lineage.isFlushConfirmed(waiter, isComplete, now) {
+		if waiter.index > flushedIndex || !lineage.isFlushConfirmed(waiter, now) {
 			return
 		}
 		waiter.result.Set(struct{}{}, nil)
@@ -58,9 +50,7 @@ func (f *flusher) requestFlush() *sched.Future[struct{}] {
 	}
 	if count := len(f.requests); count == 0 || f.requests[count-1].index != index {
 		result := sched.NewFuture[struct{}](f.node.Runtime)
-		waiter := flushWaiter{
-			index: index, publishedIndex: f.state.Published.FlushedIndex, result: result, requestedAt: f.host.Now(),
-		}
+		waiter := flushWaiter{index: index, result: result, requestedAt: f.host.Now()}
 		if index <= f.state.Published.FlushedIndex {
 			waiter.checkNumber = f.owner.lineage.requestCheck()
 		}

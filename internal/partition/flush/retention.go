@@ -6,8 +6,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
-	"github.com/qcommit/qcommit/internal/api/policy"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -16,12 +14,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	// retentionBatchSize deletes are submitted every timeouts.RetentionBatchInterval.
-	retentionBatchSize = 256
-	// retentionScanLimit bounds the sessions that one step visits.
-	retentionScanLimit = 100 * retentionBatchSize
-)
+// retentionBatchSize deletes are submitted every timeouts.RetentionBatchInterval.
+const retentionBatchSize = 256
 
 // retentionState says when the retention scan continues, and after which session.
 type retentionState struct {
@@ -70,13 +64,13 @@ func (t *maintenance) deleteIdleSessions(
 	}
 	expiryTime := format.GetExpiryTime(flushed.Manifest(), t.GetConfirmedTime(), settings.Retention)
 	cutoff := expiryTime.Add(-settings.Retention).UnixMicro()
-	step, err := scanRetentionStep(flushed, t.node.Tenants.GetTable(), cutoff, afterID)
+	step, err := scanRetentionStep(flushed, cutoff, afterID)
 	flushed.Release()
 	if len(step.deletes) > 0 {
 		if err := t.node.ConfirmSettings(ctx, settings); err != nil {
 			return "", false, err
 		}
-		t.owner.deleteExpiredSessions(step.deletes, clustersettings.FormatDuration(settings.Retention))
+		t.owner.deleteExpiredSessions(step.deletes, settings.Retention)
 	}
 	return step.lastID, step.hasMore && err == nil, err
 }
@@ -131,29 +125,22 @@ func (r *Replica) AdvanceRetentionScan() {
 
 // retentionStep holds the deletes for the sessions up to lastID.
 type retentionStep struct {
-	deletes      []backend.Write
-	lastID       string
-	hasMore      bool
-	scannedCount int
+	deletes []backend.Write
+	lastID  string
+	hasMore bool
 }
 
-// addSession reports whether the step continues. It omits a held session, whose delete would be refused.
-func (s *retentionStep) addSession(table *tenanttable.Table, sessionID string, version uint64, isIdle bool) bool {
-	if isIdle {
-		if _, isHeld := policy.FindHold(table, sessionID); !isHeld {
-			s.deletes = append(s.deletes, newExpiration(sessionID, version))
-		}
-	}
-	s.scannedCount++
-	s.lastID, s.hasMore = sessionID, len(s.deletes) == retentionBatchSize || s.scannedCount >= retentionScanLimit
-	return !s.hasMore
-}
-
-func scanRetentionStep(
-	flushed *tree.Tree, table *tenanttable.Table, cutoff int64, afterID string,
-) (step retentionStep, err error) {
+func scanRetentionStep(flushed *tree.Tree, cutoff int64, afterID string) (step retentionStep, err error) {
+	const scanLimit = 100 * retentionBatchSize
+	scannedCount := 0
 	err = flushed.ScanIdleSessions(cutoff, afterID, func(sessionID string, head format.Head, isIdle bool) bool {
-		return step.addSession(table, sessionID, head.Version, isIdle)
+		if isIdle {
+			step.deletes = append(step.deletes, newExpiration(sessionID, head.Version))
+		}
+		scannedCount++
+		step.lastID = sessionID
+		step.hasMore = len(step.deletes) == retentionBatchSize || scannedCount == scanLimit
+		return !step.hasMore
 	})
 	return step, err
 }
@@ -186,10 +173,11 @@ func (r *Replica) submitExpirations(deletes []backend.Write, handleResponse func
 
 // deleteExpiredSessions submits deletes, and logs and counts those that succeed. The next scan repeats the others. It
 // logs no session ID, because erasure cannot reach a log. It does not block.
-func (r *Replica) deleteExpiredSessions(deletes []backend.Write, retention string) {
+func (r *Replica) deleteExpiredSessions(deletes []backend.Write, retention time.Duration) {
 	r.state.Node.StartTask(func() {
 		if sessionCount := r.submitExpirations(deletes, func(*pb.Response) {}); sessionCount > 0 {
-			r.state.Logger.Info("deleted expired sessions", "session_count", sessionCount, "retention", retention)
+			r.state.Logger.Info("deleted expired sessions",
+				"session_count", sessionCount, "retention", clustersettings.FormatDuration(retention))
 		}
 	})
 }

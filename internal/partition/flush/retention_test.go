@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/platform/heapcap"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
@@ -27,7 +26,7 @@ func TestRetentionStepEndsAtEachOfItsLimits(t *testing.T) {
 			scannedCount, deleteCount int
 		}{{beforeCommits, 25_600, 0}, {math.MaxInt64, 256, 256}} {
 			heapcap.Run(t, 16<<20, func() {
-				step, err := scanRetentionStep(flushed, tenanttable.GetEmptyTable(), test.cutoff, "")
+				step, err := scanRetentionStep(flushed, test.cutoff, "")
 				isLastIDExpected := step.lastID == fmt.Sprintf("session-%06d", test.scannedCount-1)
 				if err != nil || !step.hasMore || !isLastIDExpected || len(step.deletes) != test.deleteCount {
 					t.Errorf("%+v: %d deletes up to %q, error %v", test, len(step.deletes), step.lastID, err)

@@ -20,13 +20,12 @@ import (
 // writeRun uploads the live messages of a sealed memtable that are in the range of manifest.
 func (s *Service) writeRun(
 	ctx context.Context, job *tree.Job, log *logstore.Group, table *session.Memtable, manifest *format.Manifest,
-	previousFlushedIndex uint64,
 ) (*formatpb.Edit, error) {
 	size := table.Size
 	if err := s.uploadMemory.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
-	source := replica.NewSource(table, keyspace.GetSessionRange(manifest), pacing.NewPacer(ctx))
+	source := replica.NewSource(table, keyspace.GetRange(manifest), pacing.NewPacer(ctx))
 	defer source.Close()
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
@@ -47,11 +46,8 @@ func (s *Service) writeRun(
 		Dedup: source.CollectDedupRecords(), MaxCommitIDTime: table.CommitIDTimes.Max,
 		CommitIDTimeGaps: table.CommitIDTimes.Gaps, OldestCommitTime: table.OldestCommitTime,
 		HasOpaqueCommitIDs: table.HasOpaqueCommitIDs, OldestRemovalTime: table.OldestRemovalTime,
-		HasMetadata: table.HasMetadata(), HasExtensions: table.HasExtensions(), Scheme: keyspace.GetScheme(manifest),
-		Requests: table.CollectRequests(keyspace.GetScheme(manifest)), PreviousVersion: source.FindPreviousVersion(),
-	}
-	if manifest.RoutingKeyVersion != 0 && input.PreviousVersion == manifest.RoutingKeyVersion {
-		input.PreviousFlushedIndex = &previousFlushedIndex
+		Requests: table.CollectRequests(), HasMetadata: table.HasMetadata(), HasExtensions: table.HasExtensions(),
+		PreviousVersion: source.FindPreviousVersion(),
 	}
 	settings := s.node.Settings.Get()
 	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.GetEraseSchedule())

@@ -19,7 +19,7 @@ type Service struct {
 	node              *replica.Node
 	metrics           metrics
 	maintainerOptions compaction.Options
-	publications      lastPublications
+	manifestKeys      manifestKeys
 
 	uploadMemory, uploadSlots               *sched.Semaphore
 	uploadWeight                            atomic.Int64

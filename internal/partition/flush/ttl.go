@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/policy"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -22,7 +21,6 @@ import (
 //     versionAges of this term or, for a flushed commit, from the clock samples of the manifest.
 //  2. A delete expects the candidate's version, so a later commit keeps the session.
 //  3. Each run and memtable knows its earliest deadline, and is not scanned before it.
-//  4. A held session leaves its queue, so that it delays no other. The release makes that queue start again.
 type ttlExpirer struct {
 	*maintenance
 	hasChanged sched.Signal
@@ -46,7 +44,7 @@ type ttlSourceID struct {
 // ttlSource has the heads of a memtable or, if table is nil, of the run with runIndex.
 type ttlSource struct {
 	queue    *ttlQueue
-	table    *session.Heads
+	table    *session.Memtable
 	runIndex int
 }
 
@@ -111,7 +109,7 @@ func (e *ttlExpirer) takeView() (*ttlView, error) {
 	e.queues = map[ttlSourceID]*ttlQueue{}
 	addSource := func(id ttlSourceID, earliestDeadline int64, source ttlSource) {
 		if source.queue = previous[id]; source.queue == nil {
-			source.queue = &ttlQueue{earliestDeadline: earliestDeadline, unscannedDeadline: earliestDeadline}
+			source.queue = &ttlQueue{unscannedDeadline: earliestDeadline}
 		}
 		if e.queues[id] = source.queue; earliestDeadline != 0 {
 			view.sources = append(view.sources, source)
@@ -122,11 +120,11 @@ func (e *ttlExpirer) takeView() (*ttlView, error) {
 	}
 	for _, table := range state.Memtables {
 		id := ttlSourceID{startIndex: table.StartIndex, recordCount: table.GetRecordCount()}
-		deadline, heads := table.EarliestTTLDeadline, new(session.Heads)
+		deadline := table.EarliestTTLDeadline
 		if deadline != 0 && deadline <= view.wallTime.UnixMicro() {
-			*heads = table.CopyHeads("") // No other memtable is read.
+			table = table.CopyHeads() // No other memtable is read.
 		}
-		addSource(id, deadline, ttlSource{table: heads})
+		addSource(id, deadline, ttlSource{table: table})
 	}
 	state.Tree.Retain()
 	return view, nil
@@ -139,14 +137,11 @@ func (e *ttlExpirer) expireSessions(view *ttlView) time.Duration {
 	}
 	delay := timeouts.MaxRetentionRetryDelay // The wall clock can jump.
 	for _, source := range view.sources {
-		source.queue.restartAfterRelease(e.node.Tenants.GetTable())
 		if err := view.refillQueue(source); err != nil {
 			e.state.Logger.Warn("TTL scan failed", "error", err)
 			source.queue.unscannedDeadline = view.wallTime.Add(timeouts.MaxRetentionRetryDelay).UnixMicro()
 		}
-		if e.expireCandidates(view, source); len(source.queue.heldPrefixes) > 0 {
-			delay = min(delay, timeouts.PolicyCheckInterval)
-		}
+		e.expireCandidates(view, source)
 		if deadline := source.queue.getNextDeadline(); deadline != 0 {
 			delay = min(delay, time.UnixMicro(deadline).Sub(view.wallTime))
 		}
@@ -166,9 +161,9 @@ func (v *ttlView) refillQueue(source ttlSource) error {
 		return source.queue.refill(v.wallTime.UnixMicro(), headCount, scan, isReplaced)
 	}
 	scan := func(visit func(string, format.Head)) error {
-		for sessionID, head := range source.table.IterateHeads {
-			if keyspace.GetSessionRange(v.manifest).ContainsID(sessionID) {
-				visit(sessionID, head)
+		for index, sessionID := range source.table.IterateSessions() {
+			if keyspace.GetRange(v.manifest).ContainsSession(keyspace.HashSessionID(sessionID)) {
+				visit(sessionID, source.table.GetSessionHead(index))
 			}
 		}
 		return nil
@@ -192,18 +187,15 @@ func (v *ttlView) isOldEnough(candidate ttlCandidate, isFlushed bool) bool {
 // bounded number, so that a backlog in one source delays no other.
 func (e *ttlExpirer) expireCandidates(view *ttlView, source ttlSource) {
 	var expired []ttlCandidate
-	isHandled, table := map[ttlCandidate]bool{}, e.node.Tenants.GetTable()
 	for _, candidate := range source.queue.candidates {
 		if candidate.deadline > view.wallTime.UnixMicro() || len(expired) == minTTLQueueLength {
 			break
 		}
-		if held, isHeld := policy.FindHold(table, candidate.sessionID); isHeld {
-			source.queue.addHeldPrefix(held.Prefix)
-			isHandled[candidate] = true
-		} else if view.isOldEnough(candidate, source.table == nil) {
+		if view.isOldEnough(candidate, source.table == nil) {
 			expired = append(expired, candidate)
 		}
 	}
+	isHandled := map[ttlCandidate]bool{}
 	for batch := range slices.Chunk(expired, retentionBatchSize) {
 		if !e.deleteCandidates(batch, isHandled) {
 			break

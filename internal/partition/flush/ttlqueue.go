@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/policy"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -40,29 +38,6 @@ type ttlQueue struct {
 	last ttlCandidate
 	// unscannedDeadline bounds the deadlines after last from below. It is 0 if there are none.
 	unscannedDeadline int64
-	// earliestDeadline is that of the source.
-	earliestDeadline int64
-	// heldPrefixes has those whose holds have removed candidates.
-	heldPrefixes map[string]bool
-}
-
-func (q *ttlQueue) addHeldPrefix(prefix string) {
-	if q.heldPrefixes == nil {
-		q.heldPrefixes = map[string]bool{}
-	}
-	if !q.heldPrefixes[prefix] {
-		q.heldPrefixes[strings.Clone(prefix)] = true
-	}
-}
-
-// restartAfterRelease makes q present all heads again, if table lacks one of the holds.
-func (q *ttlQueue) restartAfterRelease(table *tenanttable.Table) {
-	for prefix := range q.heldPrefixes {
-		if !policy.FindPolicy(table, prefix).IsHeld {
-			*q = ttlQueue{earliestDeadline: q.earliestDeadline, unscannedDeadline: q.earliestDeadline}
-			return
-		}
-	}
 }
 
 // getNextDeadline returns 0 once all heads are handled.

@@ -123,7 +123,7 @@ func (u *uploader) attemptUpload(
 	ctx context.Context, target *upload, table *session.Memtable, manifest *formatpb.Manifest,
 ) error {
 	job := u.keys.BeginJob()
-	edit, err := u.service.writeRun(ctx, job, u.state.Group.Log(), table, manifest, target.previousIndex)
+	edit, err := u.service.writeRun(ctx, job, u.state.Group.Log(), table, manifest)
 	if err == nil {
 		err = u.verifyEdit(u.ctx, edit, job.GetReplacements())
 	}

@@ -1,4 +1,4 @@
-// Package logentry encodes and decodes the entries of a partition's Raft log. docs/wal-format.md has the format.
+// Package logentry encodes and decodes the entries of a partition's Raft log. docs/architecture.md has the format.
 package logentry
 
 import (

@@ -94,11 +94,3 @@ func ReadRecords(entry *raftpb.Entry) session.RecordReader {
 	}
 	return NewRecordReader(entry.GetData())
 }
-
-// EnablesRoutingKeys reports whether entry is an edit that does so. A rejected one proves them too.
-func EnablesRoutingKeys(entry *raftpb.Entry) bool {
-	var edit formatpb.Edit
-	kind, _ := DecodeKind(entry.GetData())
-	return HasData(entry) && kind == Edit && edit.UnmarshalVT(entry.GetData()[HeaderSize:]) == nil &&
-		edit.EnablesRoutingKeys
-}

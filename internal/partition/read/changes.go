@@ -22,7 +22,7 @@ func (r *Replica) GetNextVersion() uint64 {
 func (r *Reader) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
 	acquireView := func(leader *Replica) (listView, error) {
 		leader.HasSubscribers = leader.HasSubscribers || request.PushCredit > 0
-		return leader.acquireListView(request.Prefix)
+		return leader.acquireListView()
 	}
 	return scanPartition(ctx, r, request.Position.FirstHash, acquireView,
 		func(view *listView) (*pb.ListChangesResponse, error) { return view.listChanges(request) })
@@ -50,7 +50,6 @@ func (v *listView) listChanges(request *pb.ListChangesRequest) (*pb.ListChangesR
 	scan := changeScan{
 		position: position, sizeLimit: min(max(int(request.SizeLimit), 1), backend.MaxChangesSize),
 		endVersion: v.nextVersion, historyVersion: v.historyVersion, isShadowed: map[string]bool{},
-		sessions: keyspace.SessionRange{Range: keyspace.GetRange(position), Scheme: v.scheme},
 	}
 	if err := scan.addView(v, request.Prefix); err != nil {
 		return nil, err
@@ -64,7 +63,6 @@ func (v *listView) listChanges(request *pb.ListChangesRequest) (*pb.ListChangesR
 // changeScan merges the heads of several sources, which it receives newest first.
 type changeScan struct {
 	position       *pb.ChangePosition
-	sessions       keyspace.SessionRange
 	sizeLimit      int
 	historyVersion uint64
 	// isShadowed has the changed sessions of the newer sources.
@@ -81,8 +79,12 @@ func (s *changeScan) addView(v *listView, prefix string) error {
 	if nextVersion >= v.nextVersion {
 		return nil
 	}
-	for sessionID, head := range v.iterateMemtableHeads {
-		s.addHead(sessionID, head, false)
+	for _, table := range slices.Backward(v.memtables) {
+		for index, sessionID := range table.IterateSessions() {
+			if strings.HasPrefix(sessionID, prefix) {
+				s.addHead(sessionID, table.GetSessionHead(index), false)
+			}
+		}
 	}
 	err := v.spilled.ScanHeads(v.tree, prefix, "", func(sessionID string, head format.Head) bool {
 		s.addHead(sessionID, head, false)
@@ -97,7 +99,8 @@ func (s *changeScan) addView(v *listView, prefix string) error {
 }
 
 func (s *changeScan) addHead(sessionID string, head format.Head, isOldestSource bool) {
-	if head.Version < s.position.NextVersion || s.isShadowed[sessionID] || !s.sessions.ContainsID(sessionID) {
+	if head.Version < s.position.NextVersion || s.isShadowed[sessionID] ||
+		!keyspace.GetRange(s.position).ContainsSession(keyspace.HashSessionID(sessionID)) {
 		return
 	}
 	if !isOldestSource {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
@@ -26,22 +26,14 @@ const (
 	minSkipCount  = 128
 )
 
-// maxShortScanCount bounds the heads that the list of a routing key visits before it waits for one of the node's few
-// scans. It then takes about as long as a large read.
-const maxShortScanCount = 2048
-
-// listView is a snapshot of the session heads with one prefix in a partition.
+// listView is a snapshot of all session heads of a partition.
 type listView struct {
 	tree                        *tree.Tree
 	spilled                     spillindex.Index
 	lastHash                    uint64
 	nextVersion, historyVersion uint64
-	scheme                      keyspace.Scheme
-	prefix                      string
-	// memtables has the heads with prefix, from the newest memtable to the oldest.
-	memtables []session.Heads
-	// visitCount counts the visited heads. Unless maxVisitCount is 0, every scan ends early above that.
-	visitCount, maxVisitCount int
+	// memtables is oldest first. Only their heads may be read.
+	memtables []*session.Memtable
 }
 
 // ListPartition implements backend.Backend.
@@ -52,34 +44,11 @@ func (r *Reader) ListPartition(
 		response, err := view.listSessions(request)
 		if err == nil {
 			hideUncertainMetadata(view.tree.Manifest(), response.Sessions)
-			response.NextVersion, response.HasRoutingKeys = view.nextVersion, view.scheme == keyspace.Keyed
+			response.NextVersion = view.nextVersion
 		}
 		return response, err
 	}
-	acquireView := func(leader *Replica) (listView, error) { return leader.acquireListView(request.Prefix) }
-	if keyspace.HasRoutingKey(request.Prefix) {
-		view, err := QueryLeader(r, request.FirstHash, nil, acquireView)
-		if err != nil {
-			return nil, err
-		}
-		view.maxVisitCount = maxShortScanCount
-		response, err := listSessions(&view)
-		if view.tree.Release(); err == nil && view.visitCount <= view.maxVisitCount {
-			return response, nil
-		}
-	}
-	return scanPartition(ctx, r, request.FirstHash, acquireView, listSessions)
-}
-
-// limitVisits applies maxVisitCount to visit.
-func (v *listView) limitVisits(visit headVisitor) headVisitor {
-	if v.maxVisitCount == 0 {
-		return visit
-	}
-	return func(sessionID string, head format.Head) bool {
-		v.visitCount++
-		return v.visitCount <= v.maxVisitCount && visit(sessionID, head)
-	}
+	return scanPartition(ctx, r, request.FirstHash, (*Replica).acquireListView, listSessions)
 }
 
 // scanPartition runs acquireView on the leader of hash, and scan on the calling task.
@@ -113,79 +82,31 @@ func scanPartition[Response any](
 	}
 }
 
-func (r *Replica) acquireListView(prefix string) (listView, error) {
-	if err := r.State.CheckPrefix(prefix); err != nil {
-		return listView{}, err
-	}
-	return r.acquireUncheckedView(prefix), nil
-}
-
-func (r *Replica) acquireUncheckedView(prefix string) listView {
+func (r *Replica) acquireListView() (listView, error) {
 	state := r.State
-	view := listView{
-		tree: state.Tree, spilled: state.Spilled.Index, lastHash: state.Manifest.LastHash,
-		nextVersion: r.GetNextVersion(), historyVersion: state.Manifest.HistoryVersion,
-		scheme: keyspace.GetScheme(state.Manifest), prefix: prefix,
-		memtables: make([]session.Heads, 0, len(state.Memtables)),
-	}
-	for _, table := range slices.Backward(state.Memtables) {
-		view.memtables = append(view.memtables, table.CopyHeads(prefix))
-	}
+	view := listView{tree: state.Tree, spilled: state.Spilled.Index, lastHash: state.Manifest.LastHash}
+	view.nextVersion, view.historyVersion = r.GetNextVersion(), state.Manifest.HistoryVersion
+	view.memtables = slices.Clone(state.Memtables)
+	view.memtables[len(view.memtables)-1] = state.GetActiveMemtable().CopyHeads()
 	state.Tree.Retain()
-	return view
-}
-
-// iterateMemtableHeads yields the heads with the prefix, from the newest memtable to the oldest. They include those of
-// the other half of a split.
-func (v *listView) iterateMemtableHeads(yield headVisitor) {
-	yield = v.limitVisits(yield)
-	for index := range v.memtables {
-		for sessionID, head := range v.memtables[index].IterateHeads {
-			if !yield(sessionID, head) {
-				return
-			}
-		}
-	}
-}
-
-// getSessionRange returns the sessions of the partition from firstHash on.
-func (v *listView) getSessionRange(firstHash uint64) keyspace.SessionRange {
-	return keyspace.SessionRange{Range: keyspace.Range{First: firstHash, Last: v.lastHash}, Scheme: v.scheme}
-}
-
-// HasRoutingKeyID reports whether the partition of hash has any entry whose ID has a routing key, even a tombstone or
-// one of the other half of a split.
-func (r *Reader) HasRoutingKeyID(ctx context.Context, hash uint64) (bool, error) {
-	acquireView := func(leader *Replica) (listView, error) {
-		return leader.acquireUncheckedView(keyspace.RoutingKeyStart), nil
-	}
-	isFound, err := scanPartition(ctx, r, hash, acquireView, func(v *listView) (*bool, error) {
-		isFound, err := tree.HasRoutingKeyID(v.tree.GetRuns())
-		visit := func(sessionID string, _ format.Head) bool {
-			isFound = isFound || keyspace.HasRoutingKey(sessionID)
-			return !isFound
-		}
-		v.iterateMemtableHeads(visit)
-		return &isFound, cmp.Or(err, v.spilled.ScanHeads(v.tree, v.prefix, "", visit))
-	})
-	return err == nil && *isFound, err
+	return view, nil
 }
 
 func (v *listView) listSessions(request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
 	if request.Order == pb.ListOrder_LIST_ORDER_RECENT {
 		return v.listRecentSessions(request)
 	}
-	sessions := v.getSessionRange(request.FirstHash)
-	scan := newListScan(request, sessions, max(minSkipCount, int(sessions.GetShare(v.prefix)*pageSkipCount)))
-	scan.addMemtables(v.iterateMemtableHeads)
+	share := float64(v.lastHash-request.FirstHash) / math.MaxUint64
+	scan := newListScan(request, v.lastHash, max(minSkipCount, int(share*pageSkipCount)))
+	scan.addMemtables(v.memtables)
 	err := scan.addSource(false, func(visit headVisitor) error {
-		return v.spilled.ScanHeads(v.tree, request.Prefix, request.AfterSessionId, v.limitVisits(visit))
+		return v.spilled.ScanHeads(v.tree, request.Prefix, request.AfterSessionId, visit)
 	})
 	if err != nil {
 		return nil, err
 	}
 	err = scan.addSource(true, func(visit headVisitor) error {
-		return v.tree.ScanHeads(request.Prefix, request.AfterSessionId, v.limitVisits(visit))
+		return v.tree.ScanHeads(request.Prefix, request.AfterSessionId, visit)
 	})
 	return scan.buildResponse(), err
 }
@@ -193,7 +114,7 @@ func (v *listView) listSessions(request *pb.ListPartitionRequest) (*pb.ListParti
 // listScan merges the heads of several sources, which it receives newest first, into one page.
 type listScan struct {
 	request   *pb.ListPartitionRequest
-	hashRange keyspace.SessionRange
+	hashRange keyspace.Range
 	// A source ends after liveLimit live sessions, which is one more than a page, or after skipLimit other entries.
 	liveLimit, skipLimit int
 	// heads holds the newest head of each visited session.
@@ -205,12 +126,12 @@ type listScan struct {
 // headVisitor returns false to end a scan.
 type headVisitor = func(sessionID string, head format.Head) bool
 
-func newListScan(request *pb.ListPartitionRequest, sessions keyspace.SessionRange, skipLimit int) *listScan {
+func newListScan(request *pb.ListPartitionRequest, lastHash uint64, skipLimit int) *listScan {
 	if !request.AcceptsShortPage {
 		skipLimit = math.MaxInt
 	}
 	return &listScan{
-		request: request, hashRange: sessions,
+		request: request, hashRange: keyspace.Range{First: request.FirstHash, Last: lastHash},
 		liveLimit: int(cmp.Or(request.Limit, backend.DefaultListLimit)) + 1, skipLimit: skipLimit,
 		heads: map[string]*format.Head{},
 	}
@@ -221,27 +142,31 @@ func (s *listScan) isAfterLastID(sessionID string) bool {
 }
 
 func (s *listScan) isListed(sessionID string, head *format.Head) bool {
-	return !head.IsDeleted && s.hashRange.ContainsID(sessionID)
+	return !head.IsDeleted && s.hashRange.ContainsSession(keyspace.HashSessionID(sessionID))
 }
 
-// addMemtables takes the heads of the newest memtable first. Their IDs are not sorted.
-func (s *listScan) addMemtables(heads iter.Seq2[string, format.Head]) {
+// addMemtables takes the oldest memtable first. Their IDs are not sorted.
+func (s *listScan) addMemtables(tables []*session.Memtable) {
 	var liveIDs, skippedIDs []string
-	for sessionID, head := range heads {
-		if sessionID <= s.request.AfterSessionId || s.isAfterLastID(sessionID) || s.heads[sessionID] != nil {
-			continue
-		}
-		s.heads[sessionID] = new(head)
-		if s.isListed(sessionID, &head) {
-			liveIDs = append(liveIDs, sessionID)
-		} else {
-			skippedIDs = append(skippedIDs, sessionID)
-		}
-		if len(liveIDs)/2 == s.liveLimit {
-			liveIDs = s.keepFirstIDs(liveIDs, s.liveLimit)
-		}
-		if len(skippedIDs)/2 == s.skipLimit {
-			skippedIDs = s.keepFirstIDs(skippedIDs, s.skipLimit)
+	for _, table := range slices.Backward(tables) {
+		for index, sessionID := range table.IterateSessions() {
+			if !strings.HasPrefix(sessionID, s.request.Prefix) || sessionID <= s.request.AfterSessionId ||
+				s.isAfterLastID(sessionID) || s.heads[sessionID] != nil {
+				continue
+			}
+			head := new(table.GetSessionHead(index))
+			s.heads[sessionID] = head
+			if s.isListed(sessionID, head) {
+				liveIDs = append(liveIDs, sessionID)
+			} else {
+				skippedIDs = append(skippedIDs, sessionID)
+			}
+			if len(liveIDs)/2 == s.liveLimit {
+				liveIDs = s.keepFirstIDs(liveIDs, s.liveLimit)
+			}
+			if len(skippedIDs)/2 == s.skipLimit {
+				skippedIDs = s.keepFirstIDs(skippedIDs, s.skipLimit)
+			}
 		}
 	}
 	s.keepFirstIDs(liveIDs, s.liveLimit)

@@ -2,12 +2,12 @@ package read
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -41,17 +41,9 @@ func drawListModel(t *rapid.T) (m listModel) {
 	return m
 }
 
-func (m listModel) newView() *listView {
-	view := new(listView)
-	for _, table := range slices.Backward(m.memtables) {
-		view.memtables = append(view.memtables, table.CopyHeads(""))
-	}
-	return view
-}
-
 func (m listModel) listPage(t *rapid.T, request *pb.ListPartitionRequest, skipLimit int) *pb.ListPartitionResponse {
-	scan := newListScan(request, keyspace.AllSessions, skipLimit)
-	scan.addMemtables(m.newView().iterateMemtableHeads)
+	scan := newListScan(request, math.MaxUint64, skipLimit)
+	scan.addMemtables(m.memtables)
 	for index, source := range slices.Backward(m.sources[:]) {
 		visitCount := 0
 		_ = scan.addSource(index == 0, func(visit headVisitor) error {

@@ -60,6 +60,5 @@ func NewIndexError(err error) *pb.Error {
 
 // IsRememberedRequest needs only the flushed tree, because an unflushed write still has its deduplication record.
 func IsRememberedRequest(flushed *tree.Tree, write *backend.Write) (bool, error) {
-	hash := keyspace.GetScheme(flushed.Manifest()).DeriveRoutingHash(write.SessionID, write.SessionHash)
-	return flushed.HasRequest(hash, format.GetRequestDigest(&write.DedupKey, write.Fingerprint))
+	return flushed.HasRequest(write.SessionHash, format.GetRequestDigest(&write.DedupKey, write.Fingerprint))
 }

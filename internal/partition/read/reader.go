@@ -79,37 +79,21 @@ func (r *Reader) TakeSnapshot(leader *Replica, request *pb.ReadRequest, arrivedA
 }
 
 // Stat implements backend.Backend.
-func (r *Reader) Stat(ctx context.Context, request *pb.StatRequest) (response *pb.StatResponse, err error) {
+func (r *Reader) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
 	snapshot := Snapshot{reader: r, request: &pb.ReadRequest{SessionId: request.SessionId}}
-	if request.MeasuresSize {
-		err = snapshot.useView(ctx, func(view *sessionView) (err error) {
-			response = view.describeHead()
-			response.SizeBytes, err = view.measureSize(ctx, request.SessionId, &r.node.MeasuredSizes)
-			return err
-		})
-		return response, err
-	}
 	if err := snapshot.completeView(ctx); err != nil {
 		return nil, err
 	}
-	defer snapshot.view.tree.Release()
-	response = snapshot.view.describeHead()
-	response.SizeBytes = snapshot.view.findSize(ctx, request.SessionId, &r.node.MeasuredSizes)
-	if response.SizeBytes == nil {
-		r.startMeasurement(request.SessionId)
-	}
-	return response, nil
-}
-
-func (v *sessionView) describeHead() *pb.StatResponse {
-	head := v.head
-	if format.IsUncertainVersion(v.manifest, head.Version) {
+	view, head := &snapshot.view, snapshot.view.head
+	defer view.tree.Release()
+	if format.IsUncertainVersion(view.manifest, head.Version) {
 		head.Metadata = ""
 	}
-	extensions := format.DecodeCurrentExtensions(head, v.manifest.HistoryVersion)
+	extensions := format.DecodeCurrentExtensions(head, view.manifest.HistoryVersion)
 	return &pb.StatResponse{
 		Version: head.Version, FirstIndex: head.FirstIndex, NextIndex: head.NextIndex, UpdateTime: head.GetCommitTime(),
-		Flushed: v.isFlushed, Metadata: copyMetadata(head), Closed: extensions.IsClosed,
+		Flushed: view.isFlushed, Metadata: copyMetadata(head), Closed: extensions.IsClosed,
 		TtlMs: extensions.TTLMilliseconds, WriterEpoch: extensions.WriterEpoch, Sequence: extensions.Sequence,
-	}
+		SizeBytes: view.measureSize(ctx, request.SessionId, &extensions),
+	}, nil
 }

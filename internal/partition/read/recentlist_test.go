@@ -24,8 +24,8 @@ func TestRecentPagesHaveEachLiveSessionOnceInOrder(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			scan := newRecentScan(keyspace.AllSessions, "", after, limit)
-			model.newView().iterateMemtableHeads(scan.addUnflushedHead)
+			scan := newRecentScan(keyspace.AllHashes, after, limit)
+			(&listView{memtables: model.memtables}).scanMemtables("", scan.addUnflushedHead)
 			maps.All(model.sources[1])(scan.addUnflushedHead)
 			maps.All(model.sources[0])(scan.addHead)
 			page := scan.buildResponse()
@@ -53,8 +53,7 @@ func TestRecentScanAdmitsItsLimitAndEndsSoonAfter(t *testing.T) {
 		for index := range scans {
 			firstHash := uint64(index) << (64 - depth)
 			hashRange := keyspace.Range{First: firstHash, Last: firstHash + math.MaxUint64>>depth}
-			scans[index] = newRecentScan(keyspace.SessionRange{Range: hashRange, Scheme: keyspace.Keyed}, "",
-				backend.RecentKey{UpdateTime: math.MaxInt64}, 10)
+			scans[index] = newRecentScan(hashRange, backend.RecentKey{UpdateTime: math.MaxInt64}, 10)
 		}
 		visitCount := 0
 		for index := range 10 * backend.MaxRecentSessionCount {
@@ -71,23 +70,6 @@ func TestRecentScanAdmitsItsLimitAndEndsSoonAfter(t *testing.T) {
 		}
 		if visitCount > 2*backend.MaxRecentSessionCount {
 			t.Fatalf("%d partitions visited %d sessions", len(scans), visitCount)
-		}
-	}
-}
-
-func TestRecentScanCountsOnlyLiveSessionsOfSkewedKeys(t *testing.T) {
-	keyRange := keyspace.Keyed.GetPrefixRange("{a}")
-	for _, prefix := range []string{"", "{", "{a}"} {
-		sessions := keyspace.SessionRange{Range: keyRange, Scheme: keyspace.Keyed}
-		scan := newRecentScan(sessions, prefix, backend.RecentKey{UpdateTime: math.MaxInt64}, 10)
-		for index := range 3 * backend.MaxRecentSessionCount {
-			if !scan.addHead(fmt.Sprint("{a}/", index), format.Head{IsDeleted: index%3 != 0}) {
-				t.Fatalf("prefix %q: entry %d is refused", prefix, index)
-			}
-		}
-		scan.addHead("{a}/x", format.Head{})
-		if scan.addHead("{a}/y", format.Head{}) {
-			t.Errorf("prefix %q: a session above the limit is accepted", prefix)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -45,9 +46,6 @@ func (v *sessionView) isTaken() bool { return v.tree != nil || v.watch != nil }
 // takeView is the only part of a read or a stat that runs on the event loop.
 func (r *Replica) takeView(request *pb.ReadRequest, pages tree.Pages, mayWait bool) (sessionView, error) {
 	state, key := r.State, session.NewKey(request.SessionId)
-	if err := state.CheckSessionID(request.SessionId); err != nil {
-		return sessionView{}, err
-	}
 	head, err := state.GetHead(request.SessionId, key, pages)
 	r.HasSubscribers = r.HasSubscribers || request.PushCredit > 0
 	miss, isMiss := errors.AsType[*tree.PageMissError](err)
@@ -97,8 +95,8 @@ func (s *Snapshot) completeView(ctx context.Context) (err error) {
 				return NewIndexError(err)
 			}
 		}
-		hash, mayWait := s.reader.node.GetRoutingHash(s.request.SessionId), s.reader.node.Runtime.Elapsed() < s.deadline
-		s.view, err = QueryLeader(s.reader, hash, s.view.group, func(leader *Replica) (sessionView, error) {
+		hash, mayWait := keyspace.HashSessionID(s.request.SessionId), s.reader.node.Runtime.Elapsed() < s.deadline
+		s.view, err = QueryLeader(s.reader, uint64(hash), s.view.group, func(leader *Replica) (sessionView, error) {
 			return leader.takeView(s.request, pages, mayWait)
 		})
 	}
@@ -113,40 +111,31 @@ func (s *Snapshot) TryReadPage(ctx context.Context) *pb.ReadResponse {
 	return s.view.readFromMemory(ctx, s.request)
 }
 
-// ReadPage implements backend.Snapshot.
-func (s *Snapshot) ReadPage(ctx context.Context) (response *pb.ReadResponse, err error) {
-	err = s.useView(ctx, func(view *sessionView) (err error) {
-		response, err = view.readPage(ctx, s.request)
-		return err
-	})
-	return response, err
-}
-
-// useView calls readView, and releases the view. It takes a new one after a change of a watched session, and if a flush
-// or a merge has removed what the view refers to.
-func (s *Snapshot) useView(ctx context.Context, readView func(*sessionView) error) error {
+// ReadPage implements backend.Snapshot. It takes a new view after a change of a watched session, and if a flush or a
+// merge has removed what the view refers to.
+func (s *Snapshot) ReadPage(ctx context.Context) (*pb.ReadResponse, error) {
 	node, view, sessionID := s.reader.node, &s.view, s.request.SessionId
 	// damagedManifest is that of the previous attempt, if it could not read an object.
 	var damagedManifest *format.Manifest
 	for attemptCount := 1; ctx.Err() == nil || view.isTaken(); *view = (sessionView{}) {
 		if err := s.completeView(ctx); err != nil {
-			return err
+			return nil, err
 		}
 		if view.watch != nil {
 			view.watch.wait(ctx, max(0, s.deadline-node.Runtime.Elapsed()))
 			continue
 		}
-		err := readView(view)
+		response, err := view.readPage(ctx, s.request)
 		view.tree.Release()
 		var refusal *pb.Error
 		switch {
 		case err == nil, errors.As(err, &refusal):
-			return err
+			return response, err
 		case ctx.Err() != nil:
 		case tree.IsObjectDamage(err) && damagedManifest != nil && format.ContainsRuns(view.manifest, damagedManifest):
 			// The object was still referenced after the previous attempt, so it had not been collected.
 			node.Trees.ReportSuspectSession(strings.Clone(sessionID))
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
 				"messages of session %q are damaged or missing in the bucket: %v", sessionID, err)
 		case tree.IsObjectDamage(err) && view.tree.Manifest() == damagedManifest:
 			// A committed edit has replaced runs of this tree, and the next tree is not open yet. A previous leader
@@ -160,10 +149,10 @@ func (s *Snapshot) useView(ctx context.Context, readView func(*sessionView) erro
 			_ = sched.Sleep(ctx, node.Runtime, time.Duration(attemptCount-1)*timeouts.ReadRetryDelay)
 			attemptCount++
 		case node.Context.Err() != nil || node.Log.GetFailure() != nil:
-			return errStopping
+			return nil, errStopping
 		default:
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "read session %q: %v", sessionID, err)
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "read session %q: %v", sessionID, err)
 		}
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }

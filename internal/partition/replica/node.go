@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
-	"github.com/qcommit/qcommit/internal/api/policy"
-	"github.com/qcommit/qcommit/internal/api/tenanttable"
 	"github.com/qcommit/qcommit/internal/node/buffer"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/bootclock"
@@ -24,7 +21,6 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/spillindex"
 	"github.com/qcommit/qcommit/internal/storage/tree"
-	"github.com/qcommit/qcommit/internal/tenancy/quota"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -56,7 +52,7 @@ type Options struct {
 	PinLimit int64
 	// SpillDelay is the time after its seal at which an unflushed memtable is spilled.
 	SpillDelay time.Duration
-	// MemtableSize and FlushInterval are the size and the age at which a partition flushes. See GetAgeLimit.
+	// MemtableSize and FlushInterval are the size and the age at which a partition flushes.
 	MemtableSize  int64
 	FlushInterval time.Duration
 	Settings      *clustersettings.Current
@@ -67,20 +63,14 @@ type Options struct {
 	// FragmentSize is the size of the entries into which a larger payload is divided.
 	FragmentSize int
 	Formats      *clusterformat.Gate
-	Tenants      *tenanttable.Current
 }
 
 // Node is what all replicas of a node share. It is safe for concurrent use.
 type Node struct {
 	Options
-	// HasRoutingKeys is set once the cluster map or any manifest has them.
-	HasRoutingKeys atomic.Bool
 	// Context ends the background tasks and the waiting requests.
-	Context       context.Context
-	Budget        *buffer.Budget
-	Policies      *policy.Index
-	Quotas        *quota.Meter
-	MeasuredSizes SizeCache
+	Context context.Context
+	Budget  *buffer.Budget
 	// StartTime and StartedAt are the wall time and the monotonic time of NewNode.
 	StartTime time.Time
 	StartedAt time.Duration
@@ -99,7 +89,6 @@ func NewNode(ctx context.Context, options Options, writableBytes int64) *Node {
 	}
 	return &Node{
 		Options: options, Context: ctx, Budget: buffer.NewBudget(limits, writableBytes),
-		Policies: &policy.Index{Tenants: options.Tenants}, Quotas: quota.NewMeter(options.Runtime),
 		StartTime: options.Runtime.Now(), StartedAt: options.Runtime.Elapsed(),
 	}
 }
@@ -120,16 +109,9 @@ func (n *Node) AreWritesSuspended(now time.Duration) bool {
 	return int64(now) < n.suspendedUntil.Load()
 }
 
-// GetFlushInterval is GetAgeLimit for a memtable that is not small.
-func (n *Node) GetFlushInterval() time.Duration { return n.GetAgeLimit(tree.SmallFlushSize) }
-
-// GetAgeLimit returns the age at which a memtable of size bytes is flushed, within the first stage of an erasure.
-func (n *Node) GetAgeLimit(size int64) time.Duration {
-	defaultLimit := timeouts.FlushInterval
-	if size < tree.SmallFlushSize {
-		defaultLimit = timeouts.SmallFlushInterval
-	}
-	return min(cmp.Or(n.FlushInterval, defaultLimit), n.Settings.Get().GetEraseSchedule().BatchStage)
+// GetFlushInterval limits the wait for a flush to the first stage of an erasure.
+func (n *Node) GetFlushInterval() time.Duration {
+	return min(n.FlushInterval, n.Settings.Get().GetEraseSchedule().BatchStage)
 }
 
 // GetMemtableSize keeps the active memtables a small part of the buffer, so that it drains smoothly.

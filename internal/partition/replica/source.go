@@ -26,9 +26,6 @@ const (
 	entryBatchLength = 16
 	// recordCost is the time to visit or compare a record, as bytes in a pacing.Schedule.
 	recordCost = 16
-	// commitCost is that of encoding a commit, beyond its payload. A flush's rate follows from Memtable.Size, which for
-	// small commits is mostly session.RecordOverhead, so without it their flush would be several times too fast.
-	commitCost = 256
 )
 
 // flushScratch holds the slices of one flush that grow with its memtable.
@@ -51,7 +48,7 @@ type Source struct {
 	entries [][]byte
 	// arena holds the entries that were read from the disk.
 	arena     mempool.Arena
-	hashRange keyspace.SessionRange
+	hashRange keyspace.Range
 	scratch   *flushScratch
 	pacer     *pacing.Pacer
 	// Err is the error that has ended the changes.
@@ -62,7 +59,7 @@ type Source struct {
 }
 
 // NewSource returns the source of the sessions of table that are in hashRange. The caller must call Close.
-func NewSource(table *session.Memtable, hashRange keyspace.SessionRange, pacer *pacing.Pacer) *Source {
+func NewSource(table *session.Memtable, hashRange keyspace.Range, pacer *pacing.Pacer) *Source {
 	return &Source{Table: table, hashRange: hashRange, scratch: flushScratches.Acquire(), pacer: pacer}
 }
 
@@ -122,7 +119,7 @@ func (s *Source) listSessions() []SortedSession {
 	prefixLength := s.Table.GetCommonPrefixLength()
 	sessions := slices.Grow(s.scratch.sessions[:0], s.Table.GetSessionCount())
 	for index, sessionID := range s.Table.IterateSessions() {
-		if s.hashRange.ContainsID(sessionID) {
+		if s.hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) {
 			var sortKey [8]byte
 			copy(sortKey[:], sessionID[prefixLength:])
 			sessions = append(sessions, SortedSession{binary.BigEndian.Uint64(sortKey[:]), index})
@@ -148,12 +145,7 @@ func (s *Source) SortSessions() []SortedSession {
 
 // YieldChanges yields the sessions in the hash range, sorted by ID.
 func (s *Source) YieldChanges(yield func(tree.SessionChange) bool) {
-	s.yieldChanges(s.SortSessions(), func(change tree.SessionChange) bool {
-		for index := range change.Commits {
-			s.pacer.CountBytes(commitCost + len(change.Commits[index].Payload))
-		}
-		return yield(change)
-	})
+	s.yieldChanges(s.SortSessions(), yield)
 }
 
 // YieldUnsortedChanges is YieldChanges in any order.

@@ -6,23 +6,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/platform/pacing"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/storage/format"
-	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 func TestFlushSortsSessionsByID(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ids := rapid.SliceOfDistinct(rapid.StringMatching(`u(ser/)?(12345678)?[\x00ab]{0,3}`), rapid.ID).Draw(t, "ids")
-		source := NewSource(session.NewMemtable(0, nil), keyspace.AllSessions, nil)
+		source := NewSource(session.NewMemtable(0, nil), keyspace.AllHashes, nil)
 		defer source.Close()
 		for _, id := range ids {
 			addTestRecord(source.Table, id, format.Head{Version: 1})
@@ -67,26 +62,6 @@ func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
 	}
 }
 
-func TestFlushOfSmallCommitsFollowsItsSchedule(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table, payload := session.NewMemtable(0, nil), make([]byte, 40)
-		for index := range uint64(100_000) {
-			r := session.Record{SessionID: fmt.Append(nil, index%100), Payload: payload}
-			r.Head, r.MessageCount = session.Head{Version: index + 1, NextIndex: index/100 + 1}, 1
-			table.Size += table.AddRecord(1, &r, session.NewKey(string(r.SessionID))) + int64(len(payload))
-		}
-		schedule := pacing.NewSchedule(sched.NewSystemRuntime(), float64(table.Size), pacing.NoDeadline)
-		source := NewSource(table, keyspace.AllSessions, pacing.NewPacer(pacing.WithSchedule(t.Context(), schedule)))
-		defer source.Close()
-		source.entries = [][]byte{payload}
-		startTime := time.Now()
-		source.YieldChanges(func(tree.SessionChange) bool { return true })
-		if duration := time.Since(startTime); duration < time.Second/2 || duration > time.Second {
-			t.Errorf("the flush took %v; expected 0.5 to 1 s", duration)
-		}
-	})
-}
-
 // BenchmarkChanges copies the commits of a full memtable in the order of a flush.
 func BenchmarkChanges(b *testing.B) {
 	for _, test := range []struct{ recordCount, sessionCount, payloadSize int }{
@@ -96,7 +71,7 @@ func BenchmarkChanges(b *testing.B) {
 			const recordsPerEntry, sourceCount = 50, 8 // The memtables of a node exceed the processor's cache.
 			sources := make([]*Source, sourceCount)
 			for sourceIndex := range sources {
-				source := NewSource(session.NewMemtable(0, nil), keyspace.AllSessions, nil)
+				source := NewSource(session.NewMemtable(0, nil), keyspace.AllHashes, nil)
 				nextIndexes := make([]uint64, test.sessionCount)
 				for index := range test.recordCount {
 					if index%recordsPerEntry == 0 {

@@ -30,30 +30,22 @@ func (s *State) GetReportedUnflushedAge() time.Duration {
 type writeTimes struct {
 	appliedAt  time.Duration
 	commitTime int64
-	// ageLimit is the age at which its memtable was sealed, or is due for that.
-	ageLimit time.Duration
 }
 
 func (s *State) findOldestUnpublished() (oldest writeTimes, exists bool) {
 	if spilled := s.Spilled.getMemtablesAfter(s.Published.GetFlushedIndex()); len(spilled) > 0 {
-		return writeTimes{spilled[0].FirstWriteAt, spilled[0].FirstCommitTime, s.Node.GetFlushInterval()}, true
+		return writeTimes{spilled[0].FirstWriteAt, spilled[0].FirstCommitTime}, true
 	}
 	for _, table := range s.Memtables {
 		if table.Size > 0 && !s.IsPublished(table) {
-			ageLimit := s.Node.GetAgeLimit(0)
-			if table.SealIndex != 0 {
-				ageLimit = min(ageLimit, max(s.Node.GetFlushInterval(), table.SealedAt-table.FirstWriteAt))
-			}
-			return writeTimes{table.FirstWriteAt, table.FirstCommitTime, ageLimit}, true
+			return writeTimes{table.FirstWriteAt, table.FirstCommitTime}, true
 		}
 	}
 	return writeTimes{}, false
 }
 
-// HasLateWrite reports whether the publication of a write is overdue.
 func (s *State) HasLateWrite() bool {
-	oldest, exists := s.findOldestUnpublished()
-	return exists && s.Host.Now()-oldest.appliedAt > oldest.ageLimit+timeouts.LateFlush
+	return s.getOldestUnflushedAge() > s.Node.GetFlushInterval()+timeouts.LateFlush
 }
 
 // HasUnpublishedWrite reports whether the replica has applied a write that is not published.

@@ -43,7 +43,7 @@ func (s *Spiller) writeTable(
 	ctx context.Context, sealed *session.Memtable, summary *spillpb.SpillMemtable, source *spillpb.SpillSource,
 ) (*spillindex.Table, error) {
 	pacer := pacing.NewPacer(ctx)
-	content := replica.NewSource(sealed, keyspace.AllSessions, pacer)
+	content := replica.NewSource(sealed, keyspace.AllHashes, pacer)
 	defer content.Close()
 	sessions, dedupRecords := content.SortSessions(), content.CollectDedupRecords()
 	tree.SortDedupRecords(dedupRecords, 0, pacer)

@@ -62,19 +62,15 @@ func (m *Meter) endPeriod() (utilization float64) {
 }
 
 func getUtilization(previous, current sample, coreCount int) float64 {
-	used, idle := current.used-previous.used, getIdleSeconds(previous, current)
+	used, idle := current.used-previous.used, 0.0
 	if used <= 0 {
 		return 0
+	}
+	for processor, seconds := range previous.idle {
+		idle += max(0, current.idle[processor]-seconds)
 	}
 	period := current.time.Sub(previous.time).Seconds()
 	busy := float64(len(current.idle))*period - idle
 	caused := min(max(busy, used), 2*used)
 	return min(1, max(caused/(caused+idle), used/(float64(coreCount)*period)))
-}
-
-func getIdleSeconds(previous, current sample) (idle float64) {
-	for processor, seconds := range previous.idle {
-		idle += max(0, current.idle[processor]-seconds)
-	}
-	return idle
 }

@@ -1,23 +1,22 @@
 package cpuusage
 
 import (
+	"errors"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
-
-	"github.com/qcommit/qcommit/internal/platform/goruntime"
+	"golang.org/x/sys/unix"
 )
 
 func readSample() (sample, error) {
-	allowed, err := goruntime.GetAffinity()
-	if err != nil {
-		return sample{}, err
-	}
+	var allowed unix.CPUSet
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return sample{}, err
 	}
 	statistics, err := filesystem.Stat()
+	err = errors.Join(err, unix.SchedGetaffinity(os.Getpid(), &allowed))
 	current := sample{time: time.Now(), used: readUsedSeconds(), idle: map[int64]float64{}}
 	for processor, times := range statistics.CPU {
 		if allowed.IsSet(int(processor)) {

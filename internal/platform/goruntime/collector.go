@@ -10,12 +10,8 @@ import (
 const (
 	// minHeapSize keeps an idle process on small pages, which waste less memory.
 	minHeapSize = 48 << 20
-	// minRuntimeHeapSize is the runtime's minimum heap, which it scales by the GC percentage like a live heap.
-	minRuntimeHeapSize = 4 << 20
-	// Beyond the prefaulted memory, the heap grows by unmappedGCPercent, and at least by unmappedGrowthSize. A
-	// collection takes about 30 ms of CPU time, and so does the first use of 10 MiB in a new VM.
-	unmappedGCPercent  = 40
-	unmappedGrowthSize = 32 << 20
+	// minPrefaultRate is in bytes per second.
+	minPrefaultRate = 32 << 20
 )
 
 var getRegion = sync.OnceValue(adviseRegion)
@@ -27,8 +23,8 @@ func readMetric(name string) uint64 {
 }
 
 // StartHeapTuning applies the policy again after each garbage collection. To keep page faults off the commit
-// path, a heap of at least minHeapSize is prefaulted with huge pages in the background, and grows little beyond the
-// prefaulted memory. MinimizeIdleMemory suspends both.
+// path, it also prefaults a heap of at least minHeapSize with huge pages, up to the size at which the next
+// collection starts and at twice the allocation rate. MinimizeIdleMemory suspends both.
 func StartHeapTuning() {
 	startTime, startSize := time.Now(), readMetric("/gc/heap/allocs:bytes")
 	finishCycle := func() {
@@ -46,6 +42,9 @@ func adjustHeap(allocationRate float64, elapsed time.Duration) {
 		return
 	}
 	updateGCPercent(allocationRate, elapsed)
+	if goal := readMetric("/gc/heap/goal:bytes"); goal >= minHeapSize {
+		getRegion().prefault(goal, max(2*allocationRate, minPrefaultRate))
+	}
 }
 
 // updateGCPercent takes the allocated bytes per second and the duration of the last collection cycle.
@@ -53,10 +52,7 @@ func updateGCPercent(allocationRate float64, elapsed time.Duration) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	liveSize := int64(readMetric("/gc/heap/live:bytes"))
-	policy := currentPolicy
-	extraHeapSize = max(getExtraHeapSize(), extraHeapSize-extraHeapSize/8)
-	policy.MaxHeapSize += extraHeapSize
-	setMemoryLimit(policy.fitLiveHeap(liveSize).GetHeapLimit(currentCgroupLimit) + policy.BallastSize)
+	setMemoryLimit(currentPolicy.fitLiveHeap(liveSize).GetHeapLimit(currentCgroupLimit) + currentPolicy.BallastSize)
 	// The interval grows in steps, so that a short burst of allocations maps little memory.
 	interval := min(3*elapsed, currentPolicy.CollectionInterval)
 	percent := max(defaultGCPercent, currentPolicy.GCPercent, getGCPercent(allocationRate*interval.Seconds()))
@@ -65,15 +61,11 @@ func updateGCPercent(allocationRate float64, elapsed time.Duration) {
 	if maxGrowth := limit*maxGoalPercent/100 - float64(liveSize); 2*maxGrowth > limit-float64(liveSize) {
 		percent = min(percent, getGCPercent(maxGrowth))
 	}
-	goal := min(float64(liveSize)+float64(percent)*float64(max(minRuntimeHeapSize, liveSize))/100, limit)
-	if goal >= minHeapSize {
-		mappedGrowth := float64(getRegion().requestPrefault(uint64(goal))) - float64(liveSize)
-		percent = min(percent, max(unmappedGCPercent, getGCPercent(max(unmappedGrowthSize, mappedGrowth))))
-	}
 	setGCPercent(percent)
 }
 
 // getGCPercent returns the percentage at which the heap grows by growthSize bytes before the next collection.
 func getGCPercent(growthSize float64) int {
-	return int(100 * growthSize / float64(max(minRuntimeHeapSize, readMetric("/gc/heap/live:bytes"))))
+	// The runtime scales its minimum heap of 4 MiB by the same percentage.
+	return int(100 * growthSize / float64(max(4<<20, readMetric("/gc/heap/live:bytes"))))
 }

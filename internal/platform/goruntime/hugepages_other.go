@@ -7,6 +7,6 @@ type region struct{}
 
 func adviseRegion() *region { return &region{} }
 
-func (*region) requestPrefault(heapSize uint64) (mappedSize uint64) { return heapSize }
+func (*region) prefault(uint64, float64) {}
 
 func (*region) restartPrefault() {}

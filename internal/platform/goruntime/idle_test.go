@@ -10,12 +10,6 @@ import (
 
 var garbage []byte
 
-func replaceRegion(t *testing.T, replacement *region) {
-	original := getRegion
-	t.Cleanup(func() { getRegion = original })
-	getRegion = func() *region { return replacement }
-}
-
 func TestOnlyAnIdleNodeReleasesItsGarbage(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	for _, isIdle := range []bool{false, true} {
@@ -38,7 +32,6 @@ func TestHeapGrowsOnlyWhileTheProcessIsBusy(t *testing.T) {
 	ApplyPolicy(Policy{GCPercent: 200})
 	defer ApplyPolicy(Policy{})
 	defer idleCheck.Store(nil)
-	replaceRegion(t, &region{})
 	garbage = make([]byte, 4*minIdleHeapGrowth)
 	runtime.GC()
 	defer runtime.GC()

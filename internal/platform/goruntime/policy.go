@@ -48,9 +48,7 @@ type Policy struct {
 var (
 	mutex              sync.Mutex // guards the variables below and the runtime's GC percentage
 	currentPolicy      Policy
-	currentCgroupLimit int64 = math.MaxInt64
-	getExtraHeapSize         = func() int64 { return 0 }
-	extraHeapSize      int64
+	currentCgroupLimit int64  = math.MaxInt64
 	ballast            []byte //nolint:unused // Only the garbage collector reads it.
 )
 
@@ -73,14 +71,6 @@ func ApplyPolicy(policy Policy) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, policy.BallastSize)
 	}
-}
-
-// SetExtraHeap adds the result of getSize to Policy.MaxHeapSize after each collection. That part shrinks slowly, or
-// each change of leaderships would release pages that must then be mapped again.
-func SetExtraHeap(getSize func() int64) {
-	mutex.Lock()
-	defer mutex.Unlock()
-	getExtraHeapSize = getSize
 }
 
 func setMemoryLimit(limit int64) {

@@ -16,7 +16,6 @@ func TestPolicyAppliesUnlessTheEnvironmentOverridesIt(t *testing.T) {
 			t.Fatalf("got %d%% and %d bytes, expected %d%% and %d", percent, limit, expectedPercent, expectedLimit)
 		}
 	}
-	replaceRegion(t, &region{})
 	policy := Policy{GCPercent: 200, CollectionInterval: 8 * time.Second, MaxHeapSize: 128 << 20}
 	t.Setenv("GOGC", "50")
 	t.Setenv("GOMEMLIMIT", "1TiB")

@@ -2,17 +2,12 @@ package goruntime
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
 )
 
-const (
-	postponementCheckInterval = 10 * time.Millisecond
-	// overduePercent is the heap, relative to its goal, that leaves too little room for a concurrent collection.
-	overduePercent = 97
-)
+const postponementCheckInterval = 10 * time.Millisecond
 
 var isPostponing atomic.Bool
 
@@ -29,16 +24,9 @@ func PostponeCollection(isBusy func() bool) {
 		waitWhile(func() bool { return isBusy() && !isCollectionNear() })
 		mutex.Lock()
 		defer mutex.Unlock()
-		if !isBusy() {
-			return
-		}
-		goal := readMetric("/gc/heap/goal:bytes")
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
-		waitWhile(isBusy)
-		// A collection that starts at its goal makes every allocating goroutine mark, the event loop too. So an
-		// overdue one runs while the goal is still the memory limit.
-		if readMetric("/memory/classes/heap/objects:bytes") >= goal/100*overduePercent {
-			runtime.GC()
+		if isBusy() {
+			defer debug.SetGCPercent(debug.SetGCPercent(-1))
+			waitWhile(isBusy)
 		}
 	}()
 }

@@ -30,12 +30,8 @@ func TestCollectionIsPostponedOnlyWhileBusy(t *testing.T) {
 	if actual := readMetric("/gc/cycles/total:gc-cycles") - cycleCount; actual > 0 {
 		t.Errorf("%d collections ran while the process was busy", actual)
 	}
-	forcedCount := readMetric("/gc/cycles/forced:gc-cycles")
 	isBusy.Store(false)
 	waitWhile(isPostponing.Load)
-	if readMetric("/gc/cycles/forced:gc-cycles") == forcedCount {
-		t.Error("the overdue collection did not run before the goal was restored")
-	}
 	if percent := readMetric("/gc/gogc:percent"); percent != 100 {
 		t.Errorf("the percentage is %d afterwards; expected 100", percent)
 	}

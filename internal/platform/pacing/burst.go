@@ -31,35 +31,23 @@ type BurstDetector struct {
 
 	mutex       sync.Mutex // guards the fields below
 	windowStart time.Duration
-	requests    windowCounter
-	writes      windowCounter
-}
-
-type windowCounter struct {
-	count int
-	// meanCount is the moving average of count per timeouts.BurstWindow.
+	windowCount int
+	// meanCount is the moving average of the requests per timeouts.BurstWindow.
 	meanCount float64
 }
 
-func (c *windowCounter) finishWindow(elapsed time.Duration) {
-	weight := 1 - math.Exp(-float64(elapsed)/float64(timeouts.MeanRatePeriod))
-	c.meanCount += weight * (float64(c.count)*float64(timeouts.BurstWindow)/float64(elapsed) - c.meanCount)
-	c.count = 0
-}
-
-// RecordRequests counts requests that have just arrived. count includes writeCount.
-func (d *BurstDetector) RecordRequests(count, writeCount int) {
+// RecordRequests counts requests that have just arrived.
+func (d *BurstDetector) RecordRequests(count int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.runtime.Elapsed()
 	if elapsed := now - d.windowStart; elapsed >= timeouts.BurstWindow {
-		d.requests.finishWindow(elapsed)
-		d.writes.finishWindow(elapsed)
-		d.windowStart = now
+		weight := 1 - math.Exp(-float64(elapsed)/float64(timeouts.MeanRatePeriod))
+		d.meanCount += weight * (float64(d.windowCount)*float64(timeouts.BurstWindow)/float64(elapsed) - d.meanCount)
+		d.windowStart, d.windowCount = now, 0
 	}
-	d.requests.count += count
-	d.writes.count += writeCount
-	if float64(d.requests.count) < max(minBurstCount, burstFactor*d.requests.meanCount) {
+	d.windowCount += count
+	if float64(d.windowCount) < max(minBurstCount, burstFactor*d.meanCount) {
 		return
 	}
 	// The burst continues through one window that is below the threshold.
@@ -67,14 +55,6 @@ func (d *BurstDetector) RecordRequests(count, writeCount int) {
 	if previousEndTime <= now && d.HandleStart != nil {
 		d.HandleStart(d.IsInBurst)
 	}
-}
-
-// GetWriteRate returns the writes per second of about the last timeouts.MeanRatePeriod.
-func (d *BurstDetector) GetWriteRate() float64 {
-	d.RecordRequests(0, 0)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.writes.meanCount / timeouts.BurstWindow.Seconds()
 }
 
 // IsInBurst returns false for a nil receiver.

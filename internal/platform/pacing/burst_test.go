@@ -11,7 +11,7 @@ import (
 // sendRequests returns for how long the detector was in a burst.
 func sendRequests(bursts *BurstDetector, countPerMillisecond int, duration time.Duration) (burstTime time.Duration) {
 	for range duration / time.Millisecond {
-		bursts.RecordRequests(countPerMillisecond, countPerMillisecond/2)
+		bursts.RecordRequests(countPerMillisecond)
 		if bursts.IsInBurst() {
 			burstTime += time.Millisecond
 		}
@@ -64,17 +64,4 @@ func TestWorkYieldsToABurstUntilItsDeadline(t *testing.T) {
 			time.Sleep(burstDuration)
 		})
 	}
-}
-
-func TestMeanRateFallsWithoutRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		bursts := NewScheduler(sched.NewSystemRuntime()).Bursts
-		sendRequests(bursts, 20, 10*time.Second)
-		if rate := bursts.GetWriteRate(); rate < 9_950 || rate > 10_050 {
-			t.Errorf("the rate is %v; expected 10,000, because half of the requests are reads", rate)
-		}
-		if time.Sleep(10 * time.Second); bursts.GetWriteRate() > 100 {
-			t.Errorf("the rate is %v after 10 s without requests", bursts.GetWriteRate())
-		}
-	})
 }

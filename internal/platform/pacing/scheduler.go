@@ -45,8 +45,10 @@ const (
 	// ScanRate limits the class Scan.
 	ScanRate = 4 << 20
 
-	// CacheFill runs at cacheFillFactor times the inflow of all replicas, so that its writes are nearly continuous.
-	cacheFillFactor = 2
+	// CacheFill runs at cacheFillFactor times the inflow of all replicas, so that its writes are nearly continuous. It
+	// doubles the writes of the disk, so followers stop at an inflow of maxCacheFillInflow.
+	cacheFillFactor    = 2
+	maxCacheFillInflow = 150 << 20
 )
 
 const (
@@ -72,7 +74,6 @@ type Scheduler struct {
 	// inflowRate is that of the node's leaders, and replicaInflowRate that of all its replicas.
 	inflowRate, replicaInflowRate float64
 	inflowUpdateTime              time.Duration
-	disk                          diskSpeed
 	// classEndTimes holds when the work of each class would end at the rate of that class. sharedEndTimes holds when
 	// the work of that class and of all higher ones would end at the node's rate.
 	classEndTimes, sharedEndTimes [classCount]time.Duration
@@ -121,6 +122,13 @@ func (s *Scheduler) NewSchedule(bytesPerSecond float64, deadline time.Duration) 
 	schedule := NewSchedule(s.runtime, bytesPerSecond, deadline)
 	schedule.bursts = s.Bursts
 	return schedule
+}
+
+// IsDiskBusy reports whether the inflow is too high for the CacheFill of followers.
+func (s *Scheduler) IsDiskBusy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.replicaInflowRate > maxCacheFillInflow
 }
 
 func (s *Scheduler) getNodeRateLocked() float64 { return max(minNodeRate, nodeRateFactor*s.inflowRate) }

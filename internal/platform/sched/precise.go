@@ -10,7 +10,7 @@ import (
 // SleepPrecisely blocks for duration. On the system runtime it blocks the thread, because the
 // timers of an idle Go process fire up to 1 ms late.
 func SleepPrecisely(runtime Runtime, duration time.Duration) {
-	if !isSystem(runtime) {
+	if _, isSystem := runtime.(*systemRuntime); !isSystem {
 		_ = Sleep(context.Background(), runtime, duration) // the context is never canceled
 		return
 	}

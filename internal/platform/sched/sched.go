@@ -78,10 +78,6 @@ func (s *systemSignal) Notify() {
 }
 
 func (s *systemSignal) Wait(ctx context.Context, timeout time.Duration) bool {
-	if timeout == NoTimeout && ctx.Done() == nil {
-		<-s.notifications // This takes half the time of a select.
-		return true
-	}
 	select {
 	case <-s.notifications:
 		return true

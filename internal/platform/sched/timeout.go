@@ -10,7 +10,7 @@ import (
 
 // AfterFunc runs task on a task of its own after delay. stop reports whether it has prevented that.
 func AfterFunc(runtime Runtime, delay time.Duration, task func()) (stop func() bool) {
-	if isSystem(runtime) {
+	if _, isSystem := runtime.(*systemRuntime); isSystem {
 		return time.AfterFunc(delay, task).Stop
 	}
 	// Any other runtime runs one task at a time.
@@ -34,7 +34,7 @@ type deadlineKey struct{ runtime Runtime }
 
 // WithTimeout returns a context that is canceled after timeout, with the context.Cause context.DeadlineExceeded.
 func WithTimeout(ctx context.Context, runtime Runtime, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if isSystem(runtime) {
+	if _, isSystem := runtime.(*systemRuntime); isSystem {
 		return context.WithTimeout(ctx, timeout)
 	}
 	if remainingTime, hasTimeout := GetRemainingTime(ctx, runtime); hasTimeout && remainingTime <= timeout {
@@ -51,7 +51,7 @@ func WithTimeout(ctx context.Context, runtime Runtime, timeout time.Duration) (c
 // GetRemainingTime returns the time until ctx expires by WithTimeout, which is negative afterwards. On the system
 // runtime it also follows any other deadline of ctx.
 func GetRemainingTime(ctx context.Context, runtime Runtime) (remainingTime time.Duration, hasTimeout bool) {
-	if isSystem(runtime) {
+	if _, isSystem := runtime.(*systemRuntime); isSystem {
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			return time.Until(deadline), true
 		}

@@ -14,8 +14,6 @@ func TestControllerTimeoutsAreOrdered(t *testing.T) {
 		{2 * LargeClusterReportInterval, PeerRefusalExpiry, "status forgets a refused node after one lost report"},
 		{3*LargeClusterReportInterval + AgentPollInterval, BalancingDelay, "a new leader balances onto silent nodes"},
 		{5 * LargeClusterReportInterval, OperatorRequest, "the reports of a finalization outlast its command"},
-		{4 * LargeClusterReportInterval, RoutingKeyAttempt, "an attempt to enable routing keys outlasts its timeout"},
-		{RoutingKeyAttempt + ControllerCall, OperatorRequest, "the command ends before the attempt has failed"},
 		{LargeClusterReportInterval, SettlingDelay, "a new partition is placed before its first report"},
 		{AgentPollInterval, RepairInterval, "every step of the leader plans repairs"},
 		{2 * AgentPollInterval, ControlRequestLifetime, "a request expires between its proposal and the next step"},

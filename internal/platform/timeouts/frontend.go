@@ -32,10 +32,6 @@ const (
 	MaxInputLag = 100 * time.Millisecond
 	// MaxStreamPause bounds how long the input and the responses of a stream with waiting requests accumulate.
 	MaxStreamPause = 50 * time.Millisecond
-	// A node sends pushes without a response once per PushSendInterval and core, unless one would then wait longer than
-	// MaxPushDelay. Such sends take about a tenth of the node's processor time.
-	PushSendInterval = 80 * time.Microsecond
-	MaxPushDelay     = 4 * time.Millisecond
 
 	// LeaderlessCheckInterval separates the checks whether a forwarded write holds excess memory for a partition
 	// without a leader.

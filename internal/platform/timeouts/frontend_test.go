@@ -18,7 +18,6 @@ func TestFrontendTimeoutsAreOrdered(t *testing.T) {
 		{2 * AdmissionCheckInterval, CapacitySharing, "a quiet token loses its protection between two rounds"},
 		{OverloadRetryDelay, EarlyOverloadRetryDelay, "a refusal on arrival is retried as often as an expiry"},
 		{2 * EarlyOverloadRetryDelay, ServerRequest, "a forwarded request cannot retry a second refusal"},
-		{MaxPushDelay, MaxStreamPause, "pushes wait longer than the responses of an overload"},
 		{2 * MaxStreamPause, MaxPingInterval, "the pauses of input and responses make a client suspect the node"},
 
 		{LeaderSilence + 2*Vote, LeaderlessCheckInterval, "an ordinary failover cancels forwarded writes"},

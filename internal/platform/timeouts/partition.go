@@ -6,10 +6,6 @@ import "time"
 const (
 	// StoreRetryDelay follows a failed upload, publication or download.
 	StoreRetryDelay = 250 * time.Millisecond
-	// FlushInterval is the default age of a memtable at its seal. A small one takes under a second to flush, so with
-	// SmallFlushInterval its commits still reach the bucket within 20 s.
-	FlushInterval      = 10 * time.Second
-	SmallFlushInterval = 18 * time.Second
 	// PacedFlush is the longest time over which a flush is spread.
 	PacedFlush = 4 * time.Second
 	// PacedDownload is the same for a replica's download of the next index files.
@@ -23,20 +19,12 @@ const (
 	BucketCheck = 3 * time.Second
 	// BucketCheckInterval is the period of an idle leader's checks.
 	BucketCheckInterval = time.Minute
-	// ManifestCopyInterval is the period of the manifest copy of a partition whose flushes no caller waits for.
-	ManifestCopyInterval = 5 * time.Minute
-	// KeyWriteInterval separates two PUTs of a manifest copy. GCS and R2 allow one write per second and key.
-	KeyWriteInterval = time.Second
-	// PeerDownload is how long a replica waits for a new index file from the others before it asks the store.
-	PeerDownload = 500 * time.Millisecond
 	// BucketMismatchInterval follows a check that has found a mismatch.
 	BucketMismatchInterval = 5 * time.Second
 )
 
 // Reads, the disk cache and spills.
 const (
-	// ThrottlingMemory is the time without a throttled GET after which reads use all their concurrency again.
-	ThrottlingMemory = 10 * time.Second
 	// ReadRetryDelay is added to the delay of each restart of a read whose data a flush or a merge has moved.
 	ReadRetryDelay = 20 * time.Millisecond
 	// StaleTreePollInterval separates the restarts of a read that waits for the next tree.

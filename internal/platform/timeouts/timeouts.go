@@ -82,8 +82,6 @@ const (
 	ControlRequestLifetime = 2 * time.Second
 	// OperatorRequest bounds the calls that serve an operator's request.
 	OperatorRequest = 15 * time.Second
-	// RoutingKeyAttempt is the time in which every partition must consent to routing keys.
-	RoutingKeyAttempt = OperatorRequest - 3*time.Second
 	// SettingsChange also covers calls to the object store. It is below the command's default request timeout.
 	SettingsChange = OperatorRequest + 10*time.Second
 )

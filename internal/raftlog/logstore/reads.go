@@ -276,10 +276,3 @@ func (g *Group) planReadLocked(low, high, sizeLimit uint64) (data [][]byte, loca
 	}
 	return data, locations, nil
 }
-
-// SetCacheSize replaces Options.CacheSize for the entries that are retained from now on.
-func (s *Store) SetCacheSize(size int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.cache.capacity = size
-}

@@ -112,7 +112,14 @@ func (c *IndexCheck) rebuildManifest(
 func (c *IndexCheck) adoptPartitionFlushes(
 	ctx context.Context, manifest *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, UnpublishedChanges, error) {
-	manifest, files, err := c.applyCompleteFlushes(ctx, manifest, findStoredRange(storedIDs, manifest))
+	files, err := listUnreferencedFiles(ctx, c.store, manifest, findStoredRange(storedIDs, manifest))
+	if err != nil {
+		return nil, UnpublishedChanges{}, err
+	}
+	edits, err := c.readFlushEdits(ctx, files)
+	for index := 0; index < len(edits) && err == nil; index++ {
+		manifest, err = c.adoptFlush(ctx, manifest, edits[index])
+	}
 	if err != nil {
 		return nil, UnpublishedChanges{}, err
 	}
@@ -120,77 +127,43 @@ func (c *IndexCheck) adoptPartitionFlushes(
 	return manifest, unpublished, err
 }
 
-// applyCompleteFlushes returns the successor of manifest, and the other index files that can be newer than manifest.
-func (c *IndexCheck) applyCompleteFlushes(
-	ctx context.Context, manifest *format.Manifest, storedRange keyspace.Range,
-) (*format.Manifest, []*formatpb.IndexFile, error) {
-	files, err := listUnreferencedFiles(ctx, c.store, manifest, storedRange)
-	if err != nil {
-		return nil, nil, err
-	}
-	edits, err := c.readCompleteFlushes(ctx, manifest, files)
-	for _, edit := range edits {
-		// The first write with a routing key can skip versions. Its trailer names the preceding flush, which ApplyEdit
-		// compares. That index is needless without a jump, and would reject the successor of an empty flush.
-		if edit.Flush.Run.CompleteAfterVersion == format.GetVersionCounter(manifest) {
-			edit.Flush.PreviousFlushedIndex = nil
-		} else if edit.Flush.PreviousFlushedIndex == nil {
-			continue
+// readFlushEdits returns the edits in the readable trailers of files, in log order.
+func (c *IndexCheck) readFlushEdits(ctx context.Context, files []*formatpb.IndexFile) ([]*formatpb.Edit, error) {
+	var edits []*formatpb.Edit
+	for _, file := range files {
+		edit, err := format.ReadFlushTrailer(newRemoteReader(ctx, c.runtime, c.store, file), file)
+		if err != nil && !tree.IsDamage(err) {
+			return nil, err
+		} else if edit != nil {
+			edits = append(edits, edit)
 		}
-		// ApplyEdit also rejects a job before the fence, whose objects a delayed deletion may yet remove.
-		if next, rejection := format.ApplyEdit(manifest, edit, manifest.LogIndex+1); rejection == nil {
-			manifest = next
-			files = slices.DeleteFunc(files, func(file *formatpb.IndexFile) bool { return file == edit.Flush.Run.File })
-		}
-	}
-	return manifest, files, err
-}
-
-// readCompleteFlushes returns, in log order, the edits in the trailers of files that follow manifest, and whose objects
-// are all in the store.
-func (c *IndexCheck) readCompleteFlushes(
-	ctx context.Context, manifest *format.Manifest, files []*formatpb.IndexFile,
-) ([]*formatpb.Edit, error) {
-	edits := make([]*formatpb.Edit, len(files))
-	if err := sched.RunConcurrently(c.runtime, openRunCount, len(files), func(index int) (err error) {
-		edits[index], err = c.readIntactFlush(ctx, manifest, files[index])
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	edits = slices.DeleteFunc(edits, func(edit *formatpb.Edit) bool { return edit == nil })
-	var runs []*formatpb.Run
-	for _, edit := range edits {
-		runs = append(runs, edit.Flush.Run)
-	}
-	listing := newObjectListing(c.runtime, c.store)
-	if err := listing.checkRuns(ctx, runs); err != nil {
-		return nil, err
 	}
 	slices.SortStableFunc(edits, func(a, b *formatpb.Edit) int {
 		return cmp.Compare(a.Flush.FlushedIndex, b.Flush.FlushedIndex)
 	})
-	return slices.DeleteFunc(edits, func(edit *formatpb.Edit) bool {
-		return !listing.hasData[format.GetFileID(edit.Flush.Run.File)]
-	}), nil
+	return edits, nil
 }
 
-// readIntactFlush returns nil unless file belongs to a flush after manifest whose index files are intact.
-func (c *IndexCheck) readIntactFlush(
-	ctx context.Context, manifest *format.Manifest, file *formatpb.IndexFile,
-) (*formatpb.Edit, error) {
-	reader := newRemoteReader(ctx, c.runtime, c.store, file)
-	edit, err := format.ReadFlushTrailer(reader, file)
-	if edit.GetFlush().GetFlushedIndex() <= manifest.FlushedIndex {
-		edit = nil
-	} else if err = format.VerifyFile(reader, file); err == nil && edit.Flush.DedupSection.GetHasOwnFile() {
-		dedupFile := edit.Flush.DedupSection.File
-		err = format.VerifyFile(newRemoteReader(ctx, c.runtime, c.store, dedupFile), dedupFile)
+// adoptFlush returns manifest unchanged unless edit continues it, and the store has all objects of edit.
+func (c *IndexCheck) adoptFlush(
+	ctx context.Context, manifest *format.Manifest, edit *formatpb.Edit,
+) (*format.Manifest, error) {
+	flush := edit.Flush
+	// ApplyEdit also rejects a job before the fence, whose objects a delayed deletion may yet remove.
+	next, rejection := format.ApplyEdit(manifest, edit, manifest.LogIndex+1)
+	if isNext := rejection == nil && flush.Run.CompleteAfterVersion == format.GetVersionCounter(manifest); !isNext {
+		return manifest, nil
 	}
-	if tree.IsDamage(err) {
-		return nil, nil
+	added := &format.Manifest{Runs: []*formatpb.Run{flush.Run}}
+	added.DedupSections = next.DedupSections[len(manifest.DedupSections):]
+	if isIntact, err := c.areFilesIntact(ctx, added); !isIntact {
+		return manifest, err
 	}
-	return edit, err
+	missing, err := checkReferences(ctx, c.runtime, c.store, added, ignoreQuarantined)
+	if err != nil || len(missing.Examples) > 0 {
+		return manifest, err
+	}
+	return next, nil
 }
 
 func (c *IndexCheck) areFilesIntact(ctx context.Context, manifest *format.Manifest) (bool, error) {
@@ -202,17 +175,11 @@ func (c *IndexCheck) areFilesIntact(ctx context.Context, manifest *format.Manife
 // areUnreferencedFilesIntact reports whether every index file that can be newer than manifest is readable.
 func (c *IndexCheck) areUnreferencedFilesIntact(ctx context.Context, manifest *format.Manifest) (bool, error) {
 	files, err := listUnreferencedFiles(ctx, c.store, manifest, keyspace.GetRange(manifest))
-	if err != nil {
-		return false, err
-	}
-	if slices.ContainsFunc(files, func(file *formatpb.IndexFile) bool { return file.Size < format.HeaderSize }) {
-		return false, nil
-	}
-	err = sched.RunConcurrently(c.runtime, openRunCount, len(files), func(index int) error {
-		return format.VerifyFile(newRemoteReader(ctx, c.runtime, c.store, files[index]), files[index])
-	})
-	if tree.IsDamage(err) {
-		return false, nil
+	for index := 0; index < len(files) && err == nil; index++ {
+		err = format.VerifyFile(newRemoteReader(ctx, c.runtime, c.store, files[index]), files[index])
+		if tree.IsDamage(err) || files[index].Size < format.HeaderSize {
+			return false, nil
+		}
 	}
 	return err == nil, err
 }

@@ -85,11 +85,9 @@ func hasSecondObject(ctx context.Context, store objstore.Store, manifest, base *
 	return err == nil && copied == nil && len(manifest.Runs) == 0, cmp.Or(indexError, err)
 }
 
-// HasEditObjects reports whether store lists all keys that the flush, merge or relocation in edit has written, and
-// earlierKeys. Those have the writer and the term of edit, so that one response usually has all keys.
+// HasEditObjects reports whether store lists all keys that the flush, merge or relocation in edit has written.
 func HasEditObjects(
 	ctx context.Context, store objstore.Store, edit *formatpb.Edit, written *formatpb.Replacements,
-	earlierKeys ...string,
 ) (bool, error) {
 	files := []*formatpb.IndexFile{edit.Flush.GetRun().GetFile(), edit.Flush.GetDedupSection().GetFile()}
 	expectedCount := edit.Flush.GetRun().GetObjectCount()
@@ -106,24 +104,18 @@ func HasEditObjects(
 			isMissing[format.GetFileID(file).GetIndexKey(partIndex)] = true
 		}
 	}
-	for _, key := range earlierKeys {
-		isMissing[key] = true
-	}
 	if len(isMissing) == 0 {
 		return true, nil
 	}
-	keys := slices.Collect(maps.Keys(isMissing))
+	prefix := slices.Min(slices.Collect(maps.Keys(isMissing)))
 	id := format.ObjectID{Range: keyspace.GetRange(edit), Generation: edit.Generation, Term: written.Term}
 	for _, id.Sequence = range written.Sequences {
-		keys = append(keys, id.GetDataKey())
-	}
-	firstKey := slices.Min(keys)
-	prefix := firstKey
-	for lastKey := slices.Max(keys); !strings.HasPrefix(lastKey, prefix); {
-		prefix = prefix[:len(prefix)-1]
+		for key := id.GetDataKey(); !strings.HasPrefix(key, prefix); {
+			prefix = prefix[:len(prefix)-1]
+		}
 	}
 	var dataObjectCount int64
-	err := objstore.ListAfter(ctx, store, prefix, firstKey[:len(firstKey)-1], func(object objstore.ObjectInfo) error {
+	err := objstore.ListAll(ctx, store, prefix, func(object objstore.ObjectInfo) error {
 		delete(isMissing, object.Key)
 		listed, isData, _ := format.ParseObjectKey(object.Key)
 		if _, isWritten := slices.BinarySearch(written.Sequences, listed.Sequence); isWritten && isData {

@@ -27,15 +27,10 @@ type ExportSource struct {
 	ClusterID  uint64 `json:"cluster_id"`
 	Generation uint64 `json:"generation"`
 	BackupID   string `json:"backup_id,omitempty"`
-	// AsOfTime is 0 for the newest state.
-	AsOfTime int64 `json:"as_of_time,omitempty"`
 }
 
 func (s ExportSource) String() string {
 	text := fmt.Sprintf("cluster %016x in generation %d", s.ClusterID, s.Generation)
-	if s.AsOfTime != 0 {
-		return text + " as of " + formatTime(s.AsOfTime)
-	}
 	if s.BackupID != "" {
 		return fmt.Sprintf("backup %s of %s", s.BackupID, text)
 	}
@@ -45,9 +40,7 @@ func (s ExportSource) String() string {
 // GetExportSource returns the source of an export of the store, which presents backupID unless that is empty.
 func (o Ownership) GetExportSource(backupID string) ExportSource {
 	owner := o.GetOwner()
-	return ExportSource{
-		ClusterID: owner.ClusterID, Generation: max(owner.Generation, o.recoveryGeneration), BackupID: backupID,
-	}
+	return ExportSource{owner.ClusterID, max(owner.Generation, o.recoveryGeneration), backupID}
 }
 
 type remainingRange struct {

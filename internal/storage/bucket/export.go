@@ -25,11 +25,9 @@ var ErrDamageSkipped = errors.New("the bucket is damaged")
 // ExportOptions select the sessions of Export.
 type ExportOptions struct {
 	Prefix string
-	// SessionIDs, unless nil, selects only these among the sessions with Prefix. It is sorted.
-	SessionIDs []string
-	// Cutoff belongs to a store from OpenStatesForExport.
-	Cutoff Cutoff
-	Shard  Shard
+	// IsExactID selects only the session whose ID is Prefix.
+	IsExactID bool
+	Shard     Shard
 	// Cursor, unless nil, continues an interrupted export with the same Prefix and Shard.
 	Cursor *ExportCursor
 	// OnProgress, if set, receives the estimated fraction of the stored bytes that is finished.
@@ -39,54 +37,16 @@ type ExportOptions struct {
 	OnSkip func(sessionID string, damage error)
 }
 
-// ListsSession reports whether SessionIDs is nil or has sessionID.
-func (o *ExportOptions) ListsSession(sessionID string) bool {
-	_, isListed := slices.BinarySearch(o.SessionIDs, sessionID)
-	return isListed || o.SessionIDs == nil
-}
-
-// getFirstID returns a lower bound of the selected IDs after afterID.
-func (o *ExportOptions) getFirstID(afterID string) string {
-	if len(o.SessionIDs) > 0 {
-		return max(o.Prefix, afterID+"\x00", o.SessionIDs[0])
-	}
-	return max(o.Prefix, afterID+"\x00")
-}
-
-// matchesSession is false for a sessionID from getFirstID on that follows all selected ones.
 func (o *ExportOptions) matchesSession(sessionID string) bool {
-	if len(o.SessionIDs) > 0 && sessionID > o.SessionIDs[len(o.SessionIDs)-1] {
-		return false
-	}
-	return strings.HasPrefix(sessionID, o.Prefix)
+	return sessionID == o.Prefix || !o.IsExactID && strings.HasPrefix(sessionID, o.Prefix)
 }
 
-// overlapsRange reports whether a partition with sessions can have any that o selects.
-func (o *ExportOptions) overlapsRange(sessions keyspace.SessionRange) bool {
-	if o.SessionIDs != nil && !slices.ContainsFunc(o.SessionIDs, sessions.ContainsID) {
-		return false
+// getHashRange returns the range with which a partition must overlap to be read.
+func (o *ExportOptions) getHashRange() keyspace.Range {
+	if hash := uint64(keyspace.HashSessionID(o.Prefix)); o.IsExactID {
+		return keyspace.Range{First: hash, Last: hash}
 	}
-	return sessions.OverlapsRange(o.Shard.getRange()) &&
-		sessions.OverlapsRange(sessions.Scheme.GetPrefixRange(o.Prefix))
-}
-
-// findPrefixPartitions returns the range of the partitions of the prefix's routing key, if their manifests have routing
-// keys. Otherwise every partition is examined, which also reports the error.
-func (e *exporter) findPrefixPartitions(ctx context.Context) keyspace.Range {
-	if !keyspace.HasRoutingKey(e.options.Prefix) {
-		return keyspace.AllHashes
-	}
-	hashes := keyspace.Keyed.GetPrefixRange(e.options.Prefix)
-	state, err := LoadOverlappingState(ctx, e.store, hashes)
-	for _, manifest := range state.Manifests {
-		if hashes = hashes.CoverRange(keyspace.GetRange(manifest)); !manifest.HasRoutingKeys {
-			return keyspace.AllHashes
-		}
-	}
-	if err != nil {
-		return keyspace.AllHashes
-	}
-	return hashes
+	return o.Shard.getRange()
 }
 
 type exporter struct {
@@ -119,7 +79,7 @@ func Export(
 	cursor := options.Cursor
 	if cursor == nil {
 		cursor = &ExportCursor{Prefix: options.Prefix, Shard: options.Shard}
-		cursor.Ranges = []remainingRange{{Range: e.findPrefixPartitions(ctx)}}
+		cursor.Ranges = []remainingRange{{Range: keyspace.AllHashes}}
 	}
 	if cursor.Shard != options.Shard {
 		return fmt.Errorf("the shard is %v, but the interrupted export had %v", options.Shard, cursor.Shard)
@@ -177,8 +137,7 @@ func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) er
 func (e *exporter) exportRange(
 	ctx context.Context, hashRange keyspace.Range, afterID string, failureCount int,
 ) error {
-	if !e.options.overlapsRange(keyspace.SessionRange{Range: hashRange, Scheme: keyspace.Plain}) &&
-		!e.options.overlapsRange(keyspace.SessionRange{Range: hashRange, Scheme: keyspace.Keyed}) {
+	if !e.options.getHashRange().OverlapsRange(hashRange) {
 		return nil
 	}
 	manifests, err := LoadManifests(ctx, e.store, hashRange)
@@ -196,8 +155,9 @@ func (e *exporter) exportManifests(
 	ctx context.Context, manifests []*format.Manifest, afterID string, failureCount int,
 ) error {
 	hashRange := keyspace.Range{First: manifests[0].FirstHash, Last: manifests[len(manifests)-1].LastHash}
+	shardRange := e.options.getHashRange()
 	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
-		return !e.options.overlapsRange(keyspace.GetSessionRange(manifest))
+		return !shardRange.OverlapsRange(keyspace.GetRange(manifest))
 	})
 	if failureCount == 0 {
 		for _, manifest := range manifests {

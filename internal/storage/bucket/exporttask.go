@@ -68,7 +68,7 @@ func (t *manifestTask) exportSessions(ctx context.Context, queueSessions func(co
 		t.spool.close()
 		t.spool, t.loader, t.readObject, t.commits = sessionSpool{}, nil, nil, nil
 	}()
-	if err := queueSessions(ctx, t.options.getFirstID(t.lastID)); err != nil {
+	if err := queueSessions(ctx, max(t.options.Prefix, t.lastID+"\x00")); err != nil {
 		return err
 	}
 	return t.loader.Run(ctx)
@@ -83,12 +83,8 @@ func (t *manifestTask) queueIndexedSessions(ctx context.Context, firstID string)
 	t.readObject = func(extent tree.RunExtent) (format.Object, error) {
 		return objects.getObject(extent), nil
 	}
-	t.options.Cutoff.applyToRuns(runs)
 	sessions := tree.NewSessionIterator(runs, t.options.Shard.selectHashes(t.manifest), firstID)
 	for sessions.Next() && t.options.matchesSession(sessions.ID) {
-		if !t.options.ListsSession(sessions.ID) {
-			continue
-		}
 		if err := objects.loadObjects(ctx, sessions.Extents); err != nil {
 			return err
 		}
@@ -105,12 +101,8 @@ func (t *manifestTask) queueSalvagedSessions(ctx context.Context, firstID string
 	t.readObject = func(extent tree.RunExtent) (format.Object, error) {
 		return runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
 	}
-	t.options.Cutoff.applyToRuns(runs)
 	sessions := tree.NewSalvageIterator(runs, hashRange, firstID)
 	for sessions.Next() && t.options.matchesSession(sessions.ID) {
-		if !t.options.ListsSession(sessions.ID) {
-			continue
-		}
 		if sessions.Damage != nil {
 			err = t.queueSessionEnd(ctx, &sessions.SessionIterator, sessions.Damage)
 		} else {
@@ -124,7 +116,7 @@ func (t *manifestTask) queueSalvagedSessions(ctx context.Context, firstID string
 		t.loader.AddStep(func() error {
 			err := t.waitForPermission(ctx)
 			if err == nil {
-				t.skipUnknownSessions(hashRange.Range, gap)
+				t.skipUnknownSessions(hashRange, gap)
 			}
 			return err
 		})
@@ -143,8 +135,7 @@ func (t *manifestTask) waitForPermission(ctx context.Context) error {
 }
 
 func (t *manifestTask) queueSession(ctx context.Context, session *tree.SessionIterator) error {
-	omitsSession := t.options.Cutoff.OmitsSession
-	if session.Head.IsDeleted || omitsSession != nil && omitsSession(session.ID, session.Head) {
+	if session.Head.IsDeleted {
 		return nil
 	}
 	if !session.IsCovered() {

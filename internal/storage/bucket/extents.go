@@ -23,7 +23,7 @@ type SessionExtent struct {
 // FindExtents returns the extents of run that lie in the selected data objects, sorted by session ID.
 func FindExtents(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	hashRange keyspace.SessionRange, run *formatpb.Run, isSelected func(format.Object) bool,
+	hashRange keyspace.Range, run *formatpb.Run, isSelected func(format.Object) bool,
 ) (extents []SessionExtent, err error) {
 	readers := []tree.RunReader{openRemoteRun(ctx, runtime, store, run)}
 	objects, err := tree.ReadObjectTables(readers)
@@ -72,7 +72,7 @@ func FindSessionWithIndexes(
 	if err != nil {
 		return "", err
 	}
-	sessions := tree.NewSessionIterator(readers, keyspace.GetSessionRange(manifest), extents[0].SessionID)
+	sessions := tree.NewSessionIterator(readers, keyspace.GetRange(manifest), extents[0].SessionID)
 	for len(extents) > 0 && sessions.Next() {
 		for ; len(extents) > 0 && extents[0].SessionID <= sessions.ID; extents = extents[1:] {
 			extent, head := extents[0], sessions.Head

@@ -76,7 +76,7 @@ type ChangeSink interface {
 	AddSessions(sessionIDs []string) error
 	// ListSessions returns the added sessions of hashRange in (afterID, lastID]. An empty lastID is no bound. It may
 	// omit a session whose delete is durable.
-	ListSessions(hashRange keyspace.SessionRange, afterID, lastID string) ([]string, error)
+	ListSessions(hashRange keyspace.Range, afterID, lastID string) ([]string, error)
 	// WriteChange receives the changes of one session consecutively, by ascending version.
 	WriteChange(Change) error
 	// SaveCursor makes the written changes durable, and then the cursor. It precedes the first change of a cluster and
@@ -95,8 +95,6 @@ type Feed struct {
 
 	// adopted has the successors that AdoptFlushes has built for published manifests.
 	adopted map[format.ManifestID]*format.Manifest
-	// unpublished has the changes that the last check has found.
-	unpublished []UnpublishedChanges
 	// lock guards Sink and Cursor.
 	lock *sched.Semaphore
 }

@@ -29,10 +29,6 @@ type feedScan struct {
 	spool       sessionSpool
 }
 
-func (s *feedScan) getSessionRange() keyspace.SessionRange {
-	return keyspace.SessionRange{Range: s.position.getRange(), Scheme: keyspace.GetScheme(s.manifest)}
-}
-
 // feedGroup holds the sessions in (afterID, lastID], which share store calls and one transaction of the sink.
 type feedGroup struct {
 	afterID, lastID string
@@ -106,7 +102,7 @@ func (s *feedScan) queueSessions(ctx context.Context, lastID string) error {
 		return err
 	}
 	group := &feedGroup{afterID: s.position.LastID}
-	sessions := tree.NewSessionIterator(runs, s.getSessionRange(), max(prefix, group.afterID+"\x00"))
+	sessions := tree.NewSessionIterator(runs, s.position.getRange(), max(prefix, group.afterID+"\x00"))
 	for sessions.Next() && strings.HasPrefix(sessions.ID, prefix) && (lastID == "" || sessions.ID <= lastID) {
 		if sessions.Head.IsDeleted && (version == 0 || sessions.Head.Version <= version) {
 			continue
@@ -193,7 +189,7 @@ func (s *feedScan) updateSinkLocked(group *feedGroup) error {
 	if err := s.Sink.AddSessions(liveIDs); err != nil || !s.comparesIDs {
 		return err
 	}
-	sinkIDs, err := s.Sink.ListSessions(s.getSessionRange(), group.afterID, group.lastID)
+	sinkIDs, err := s.Sink.ListSessions(s.position.getRange(), group.afterID, group.lastID)
 	tombstone := format.Head{Version: s.manifest.LastVersion, IsDeleted: true}
 	for index := 0; index < len(sinkIDs) && err == nil; index++ {
 		if _, isStored := slices.BinarySearch(group.storedIDs, sinkIDs[index]); !isStored {

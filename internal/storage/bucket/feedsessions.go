@@ -38,7 +38,7 @@ func (s *feedScan) addChangedSessions(ctx context.Context) error {
 	}
 	var sessionIDs []string
 	addSessions := func() error { return s.Sink.AddSessions(sessionIDs) }
-	sessions := tree.NewSessionIterator(runs, s.getSessionRange(), prefix)
+	sessions := tree.NewSessionIterator(runs, s.position.getRange(), prefix)
 	for sessions.Next() && strings.HasPrefix(sessions.ID, prefix) {
 		if head := sessions.Head; head.Version > readVersion || head.Version > version && !head.IsDeleted {
 			sessionIDs = append(sessionIDs, sessions.ID)

@@ -52,7 +52,7 @@ func addManifestHeads(
 ) (*formatpb.IndexFile, error) {
 	var ownIDs []string
 	for _, id := range sessionIDs {
-		if keyspace.GetSessionRange(manifest).ContainsID(id) {
+		if keyspace.GetRange(manifest).ContainsSession(keyspace.HashSessionID(id)) {
 			ownIDs, heads[id] = append(ownIDs, id), StoredHead{Manifest: manifest}
 		}
 	}

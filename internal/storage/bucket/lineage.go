@@ -56,13 +56,6 @@ func listRangeObjects(
 
 // LoadManifestsSince returns the newest manifest of each range within that of base, except those that precede base.
 func LoadManifestsSince(ctx context.Context, store objstore.Store, base *format.Manifest) ([]StoredManifest, error) {
-	return LoadUnknownManifestsSince(ctx, store, base, nil)
-}
-
-// LoadUnknownManifestsSince is LoadManifestsSince. Unless known is nil, it stands for the content of its own key.
-func LoadUnknownManifestsSince(
-	ctx context.Context, store objstore.Store, base, known *format.Manifest,
-) ([]StoredManifest, error) {
 	var stored []StoredManifest
 	err := ListRangeKeys(ctx, store, format.ManifestPrefix, keyspace.GetRange(base), func(key string) error {
 		id, ok := format.ParseManifestKey(key)
@@ -81,10 +74,6 @@ func LoadUnknownManifestsSince(
 		return nil, fmt.Errorf("list the manifests of range %v: %w", keyspace.GetRange(base), err)
 	}
 	for index := range stored {
-		if known != nil && stored[index].ID == format.GetManifestID(known) {
-			stored[index].Content = known
-			continue
-		}
 		stored[index].Content, err = readManifest(ctx, store, stored[index].ID)
 		if err != nil && !errors.Is(err, format.ErrCorrupt) {
 			return nil, err

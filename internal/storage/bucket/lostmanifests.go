@@ -24,29 +24,25 @@ func LoadReadableManifests(
 	}
 	lostRanges = map[keyspace.Range]error{}
 	var highestVersion uint64
-	var hasRoutingKeys bool
-	observeManifest := func(_ string, manifest *format.Manifest) {
-		highestVersion = max(highestVersion, format.GetVersionCounter(manifest))
-		hasRoutingKeys = hasRoutingKeys || manifest.HasRoutingKeys
-	}
 	for _, part := range parts {
 		loaded, err := LoadManifests(ctx, store, part)
 		if tree.IsDamage(err) {
 			lostRanges[part] = err
 			loaded = []*format.Manifest{format.NewManifest(0, part.First, part.Last)}
-			err = visitManifestCopies(ctx, store, part, observeManifest)
+			err = visitManifestCopies(ctx, store, part, func(_ string, copied *format.Manifest) {
+				highestVersion = max(highestVersion, format.GetVersionCounter(copied))
+			})
 		}
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, manifest := range loaded {
-			observeManifest("", manifest)
+			highestVersion = max(highestVersion, format.GetVersionCounter(manifest))
 		}
 		manifests = append(manifests, loaded...)
 	}
 	for _, manifest := range manifests {
 		if lostRanges[keyspace.GetRange(manifest)] != nil {
-			manifest.HasRoutingKeys = hasRoutingKeys
 			// The counter is unknown, but all partitions have made the jumps of the same restores.
 			manifest.LastVersion = highestVersion
 		}

@@ -29,18 +29,6 @@ func WriteManifestCopy(ctx context.Context, store objstore.Store, manifest *form
 	return store.Put(ctx, getManifestCopyKey(manifest.FirstHash), format.EncodeManifest(manifest))
 }
 
-// SpareCopyCount is the number of further keys that a partition has for copies. A store can limit the writes per key.
-const SpareCopyCount = 3
-
-// WriteSpareManifestCopy is WriteManifestCopy for the key with spareNumber, from 1 to SpareCopyCount. Readers use it
-// only to notice the loss of manifest.
-func WriteSpareManifestCopy(
-	ctx context.Context, store objstore.Store, manifest *format.Manifest, spareNumber int,
-) error {
-	key := fmt.Sprintf("%s-%d", getManifestCopyKey(manifest.FirstHash), spareNumber)
-	return store.Put(ctx, key, format.EncodeManifest(manifest))
-}
-
 // RefreshManifestCopy is WriteManifestCopy, unless store has an intact copy of manifest or of a later one.
 func RefreshManifestCopy(ctx context.Context, store objstore.Store, manifest *format.Manifest) error {
 	copied, err := readManifestCopy(ctx, store, getManifestCopyKey(manifest.FirstHash))

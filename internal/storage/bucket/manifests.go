@@ -86,22 +86,17 @@ func loadRangeStateOnce(
 			return id.Range.OverlapsRange(keyspace.GetRange(manifest))
 		}
 		for !bounds.ContainsRange(keyspace.GetRange(manifest)) || slices.ContainsFunc(newerIDs, overlapsManifest) {
-			manifest, state.HasDerivedManifest = selectHalf(manifest, hash), true
+			left, right := format.SplitManifest(manifest, manifest.LogIndex)
+			manifest, state.HasDerivedManifest = left, true
+			if hash > left.LastHash {
+				manifest = right
+			}
 		}
 		state.Manifests, hash = append(state.Manifests, manifest), manifest.LastHash+1
 		if manifest.LastHash >= hashRange.Last {
 			return state, nil
 		}
 	}
-}
-
-// selectHalf returns the half of manifest that contains hash.
-func selectHalf(manifest *format.Manifest, hash uint64) *format.Manifest {
-	left, right := format.SplitManifest(manifest, manifest.LogIndex)
-	if hash > left.LastHash {
-		return right
-	}
-	return left
 }
 
 // manifestListing holds the IDs of the manifests up to the current generation, newest first.

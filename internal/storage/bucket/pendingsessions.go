@@ -69,7 +69,7 @@ func readPendingSessions(
 		return nil, err
 	}
 	var sessionIDs []string
-	iterator := tree.NewSessionIterator(runs, keyspace.GetSessionRange(manifest), "")
+	iterator := tree.NewSessionIterator(runs, keyspace.GetRange(manifest), "")
 	for iterator.Next() {
 		if err := objects.loadObjects(ctx, iterator.Extents); err != nil {
 			return nil, err

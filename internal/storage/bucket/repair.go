@@ -3,7 +3,6 @@ package bucket
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -35,16 +34,6 @@ type IndexCheck struct {
 func NewIndexCheck(runtime sched.Runtime, store objstore.Store) *IndexCheck {
 	return &IndexCheck{runtime: runtime, store: store, damage: map[format.ObjectID]error{}}
 }
-
-// SetStore continues with another view of the same objects. The damaged files are read again, because they may have
-// arrived since.
-func (c *IndexCheck) SetStore(view objstore.Store) {
-	c.store = view
-	maps.DeleteFunc(c.damage, func(_ format.ObjectID, damage error) bool { return damage != nil })
-}
-
-// GetStore returns the store that the check reads.
-func (c *IndexCheck) GetStore() objstore.Store { return c.store }
 
 // LoadManifests returns the published state after checking its index files. A running cluster may have collected a
 // file, so it continues with the newer manifests of each partition that no longer uses a damaged one.

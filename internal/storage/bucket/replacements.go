@@ -89,7 +89,7 @@ func FindDamagedReplacements(
 	loader := tree.NewBackgroundLoader(runtime, store, 0)
 	for runIndex, keys := range keysByRun {
 		if len(keys) > 0 && err == nil {
-			sessions := tree.NewSessionIterator(readers[runIndex:runIndex+1], keyspace.GetSessionRange(manifest), "")
+			sessions := tree.NewSessionIterator([]tree.RunReader{readers[runIndex]}, keyspace.GetRange(manifest), "")
 			err = findCorruptObjects(ctx, loader, sessions, keys, isCorrupt)
 		}
 		readers[runIndex] = tree.RunReader{} // releases its buffers

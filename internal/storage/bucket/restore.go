@@ -20,35 +20,25 @@ func BuildRestoredManifests(
 	published []*format.Manifest, generation, random uint64,
 ) (manifests []*format.Manifest, err error) {
 	for _, manifest := range published {
-		if manifest, err = buildRestoredManifest(manifest, 0, generation, random); err != nil {
-			return nil, err
+		lastVersion := format.GetVersionCounter(manifest)
+		switch hashRange := keyspace.GetRange(manifest); {
+		case manifest.Generation >= generation:
+			return nil, fmt.Errorf("cannot restore as generation %d: range %v already has generation %d",
+				generation, hashRange, manifest.Generation)
+		case lastVersion > format.MaxRestorableVersion:
+			return nil, fmt.Errorf("cannot restore range %v: version %d is too near the limit 2^53; "+
+				"use qcommit export, and import into a new cluster", hashRange, lastVersion)
 		}
+		manifest = manifest.CloneVT()
 		manifests = append(manifests, manifest)
+		manifest.InheritedReplacements = format.ListUnconfirmedReplacements(manifest)
+		format.StartHistory(manifest, format.DrawHistoryVersion(lastVersion, random))
+		manifest.Generation, manifest.LastVersion = generation, manifest.HistoryVersion
+		// The search for orphans finds the keys of the old delete list again.
+		manifest.LogIndex, manifest.FlushedIndex, manifest.Fence = 0, 0, nil
+		manifest.DeleteList = keepRemovalTime(manifest.DeleteList)
 	}
 	return manifests, nil
-}
-
-// buildRestoredManifest starts a history above the versions of published, and above usedVersion.
-func buildRestoredManifest(
-	published *format.Manifest, usedVersion, generation, random uint64,
-) (*format.Manifest, error) {
-	lastVersion := max(format.GetVersionCounter(published), usedVersion)
-	switch hashRange := keyspace.GetRange(published); {
-	case published.Generation >= generation:
-		return nil, fmt.Errorf("cannot restore as generation %d: range %v already has generation %d",
-			generation, hashRange, published.Generation)
-	case lastVersion > format.MaxRestorableVersion:
-		return nil, fmt.Errorf("cannot restore range %v: version %d is too near the limit 2^53; "+
-			"use qcommit export, and import into a new cluster", hashRange, lastVersion)
-	}
-	manifest := published.CloneVT()
-	manifest.InheritedReplacements = format.ListUnconfirmedReplacements(manifest)
-	format.StartHistory(manifest, format.DrawHistoryVersion(lastVersion, random))
-	manifest.Generation, manifest.LastVersion = generation, manifest.HistoryVersion
-	// The search for orphans finds the keys of the old delete list again.
-	manifest.LogIndex, manifest.FlushedIndex, manifest.Fence = 0, 0, nil
-	manifest.DeleteList = keepRemovalTime(manifest.DeleteList)
-	return manifest, nil
 }
 
 // keepRemovalTime reduces a delete list to a batch without keys, or to nothing if it erases no removal. The batch

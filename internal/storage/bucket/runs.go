@@ -90,7 +90,7 @@ func VisitMismatches(
 // It returns the first defect of each data object by key. Damage of the index is an error.
 func VerifyRun(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	hashRange keyspace.SessionRange, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
+	hashRange keyspace.Range, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
 ) (map[string]error, error) {
 	v := &verifier{runtime: runtime, store: store, isTrusted: isTrusted}
 	damagedKeys := map[string]error{}
@@ -101,7 +101,7 @@ func VerifyRun(
 // VerifyRunObjects is VerifyRun without the check of the index's structure, so it reads the index only once.
 func VerifyRunObjects(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	hashRange keyspace.SessionRange, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
+	hashRange keyspace.Range, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
 ) (map[string]error, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -8,7 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// Shard is one of Count equal ranges of the routing hashes, so a session's shard depends on neither the time nor the
+// Shard is one of Count equal ranges of the session hashes, so a session's shard depends on neither the time nor the
 // partitions. Index starts at 0. The zero value selects all sessions.
 type Shard struct {
 	Index uint64 `json:"index"`
@@ -27,8 +27,8 @@ func ParseShard(text string) (shard Shard, err error) {
 func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(1, s.Count)) }
 
 // ContainsSession reports whether sessionID belongs to s.
-func (s Shard) ContainsSession(scheme keyspace.Scheme, sessionID string) bool {
-	return keyspace.SessionRange{Range: s.getRange(), Scheme: scheme}.ContainsID(sessionID)
+func (s Shard) ContainsSession(sessionID string) bool {
+	return s.getRange().ContainsSession(keyspace.HashSessionID(sessionID))
 }
 
 func (s Shard) getRange() keyspace.Range {
@@ -44,8 +44,7 @@ func (s Shard) getRange() keyspace.Range {
 }
 
 // selectHashes returns the hashes of manifest, which overlaps the shard, that belong to the shard.
-func (s Shard) selectHashes(manifest *format.Manifest) keyspace.SessionRange {
-	sessions := keyspace.GetSessionRange(manifest)
-	sessions.Range = sessions.IntersectRange(s.getRange())
-	return sessions
+func (s Shard) selectHashes(manifest *format.Manifest) keyspace.Range {
+	own := s.getRange()
+	return keyspace.Range{First: max(own.First, manifest.FirstHash), Last: min(own.Last, manifest.LastHash)}
 }

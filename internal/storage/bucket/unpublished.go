@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -32,8 +31,6 @@ const (
 // and the two buckets are identical. In both cases the changes were committed, and a reader misses them.
 type UnpublishedChanges struct {
 	Range keyspace.Range
-	// hasRoutingKeys is that of the manifest.
-	hasRoutingKeys bool
 	// SessionIDs is sorted.
 	SessionIDs []string
 	// HasUnknownSessions is true if an index file is lost too, so that any session of Range may lack changes.
@@ -61,25 +58,6 @@ func (c UnpublishedChanges) String() string {
 
 func (c UnpublishedChanges) isEmpty() bool { return len(c.SessionIDs) == 0 && !c.HasUnknownSessions }
 
-// findHash returns the routing hash of sessionID, if that can be in both Range and shard. A manifest without routing
-// keys does not show whether they were enabled before the changes, so either scheme counts.
-func (c UnpublishedChanges) findHash(sessionID string, shard Shard) (hash uint64, isFound bool) {
-	for _, scheme := range []keyspace.Scheme{keyspace.Plain, keyspace.Keyed} {
-		hash = uint64(scheme.GetRoutingHash(sessionID))
-		if (scheme == keyspace.Keyed || !c.hasRoutingKeys) && c.Range.ContainsHash(hash) &&
-			shard.ContainsSession(scheme, sessionID) {
-			return hash, true
-		}
-	}
-	return 0, false
-}
-
-// IsSessionInShard reports whether sessionID, one of SessionIDs, can belong to shard.
-func (c UnpublishedChanges) IsSessionInShard(sessionID string, shard Shard) bool {
-	_, isFound := c.findHash(sessionID, shard)
-	return isFound
-}
-
 // AreContainedIn reports whether manifests, which were loaded later, have the changes.
 func (c UnpublishedChanges) AreContainedIn(manifests []*format.Manifest) bool {
 	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
@@ -105,16 +83,9 @@ func WaitForPublication(
 	if err != nil {
 		return nil, err
 	}
-	return waitForChanges(ctx, runtime, store, changes, runtime.Elapsed()-startTime)
-}
-
-// waitForChanges is the wait of WaitForPublication. minPollDuration is the time that the search for changes has taken.
-func waitForChanges(
-	ctx context.Context, runtime sched.Runtime, store objstore.Store,
-	changes []UnpublishedChanges, minPollDuration time.Duration,
-) ([]UnpublishedChanges, error) {
+	minPollDuration := runtime.Elapsed() - startTime
 	for deadline := runtime.Elapsed() + publicationTimeout; len(changes) > 0; {
-		startTime := runtime.Elapsed()
+		startTime = runtime.Elapsed()
 		manifests, _, err := LoadReadableManifests(ctx, store)
 		if err != nil {
 			return nil, err
@@ -196,10 +167,6 @@ func listUnreferencedFiles(
 	ctx context.Context, store objstore.Store, manifest *format.Manifest, storedRange keyspace.Range,
 ) (files []*formatpb.IndexFile, err error) {
 	isKnown, newestIDs := collectKnownFiles(manifest)
-	fence, err := readStoredFence(ctx, store, manifest, storedRange)
-	if err != nil {
-		return nil, err
-	}
 	visit := func(object objstore.ObjectInfo) (skipThrough string, err error) {
 		id, isData, ok := format.ParseObjectKey(object.Key)
 		if !ok {
@@ -207,12 +174,6 @@ func listUnreferencedFiles(
 		}
 		oldest := newestIDs[id.Range]
 		oldest.Sequence -= min(oldest.Sequence, concurrentSequenceCount)
-		// No flush before the fence is newer than manifest, and the history window keeps many replaced ones there.
-		if id.Range == storedRange && format.ComparePositions(fence, oldest.GetPosition()) > 0 {
-			oldest = format.ObjectID{
-				Range: storedRange, Generation: manifest.Generation, Term: fence.Term, Sequence: fence.Sequence,
-			}
-		}
 		isRelevant := storedRange.ContainsRange(id.Range) && id.Range.OverlapsRange(keyspace.GetRange(manifest))
 		switch {
 		case !isRelevant, id.Generation < manifest.Generation:
@@ -235,27 +196,6 @@ func listUnreferencedFiles(
 	}
 	err = listRangeObjects(ctx, store, format.ObjectPrefix, storedRange, visit)
 	return files, err
-}
-
-// readStoredFence returns the fence of the manifest of storedRange from which manifest is derived, or nil.
-func readStoredFence(
-	ctx context.Context, store objstore.Store, manifest *format.Manifest, storedRange keyspace.Range,
-) (*formatpb.KeyPosition, error) {
-	if storedRange == keyspace.GetRange(manifest) {
-		return manifest.Fence, nil
-	}
-	ids, err := ListManifests(ctx, store, storedRange.String()+"/")
-	index := slices.IndexFunc(ids, func(id format.ManifestID) bool {
-		return id.Generation == manifest.Generation && id.LogIndex == manifest.LogIndex
-	})
-	if index < 0 {
-		return nil, err
-	}
-	stored, err := readManifest(ctx, store, ids[index])
-	if tree.IsDamage(err) {
-		return nil, nil
-	}
-	return stored.GetFence(), err
 }
 
 // collectKnownFiles returns the index files that manifest uses or has replaced, and for each writer the newest one
@@ -288,33 +228,25 @@ func readNewerSessions(
 ) (UnpublishedChanges, error) {
 	changes := UnpublishedChanges{
 		Range: keyspace.GetRange(manifest), publishedVersion: format.GetVersionCounter(manifest),
-		hasRoutingKeys: manifest.HasRoutingKeys,
 	}
-	selection, isChanged := changes, map[string]bool{}
-	var mutex sync.Mutex // guards isChanged and changes
-	if err := sched.RunConcurrently(runtime, openRunCount, len(files), func(index int) error {
-		file := files[index]
+	isChanged := map[string]bool{}
+	for _, file := range files {
 		addSession := func(sessionID string, head format.Head) {
-			hash, isFound := selection.findHash(sessionID, Shard{})
-			if head.Version <= selection.publishedVersion || !isFound {
+			hash := keyspace.HashSessionID(sessionID)
+			if head.Version <= changes.publishedVersion || !changes.Range.ContainsSession(hash) {
 				return
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
 			isChanged[sessionID] = true
 			if head.Version > changes.newestVersion {
-				changes.newestVersion, changes.newestHash = head.Version, hash
+				changes.newestVersion, changes.newestHash = head.Version, uint64(hash)
 				changes.newestKey = format.GetFileID(file).GetIndexKey(0)
 			}
 		}
 		// The file can be an unfinished upload, or be collected at any time.
 		err := format.ScanSessionHeads(newRemoteReader(ctx, runtime, store, file), file, addSession)
-		if !tree.IsDamage(err) {
-			return err
+		if err != nil && !tree.IsDamage(err) {
+			return UnpublishedChanges{}, err
 		}
-		return nil
-	}); err != nil {
-		return UnpublishedChanges{}, err
 	}
 	changes.SessionIDs = slices.Sorted(maps.Keys(isChanged))
 	err := addCopiedVersions(ctx, store, manifest, &changes)

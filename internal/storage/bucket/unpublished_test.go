@@ -71,7 +71,7 @@ func TestVerifyNamesExactlyTheSessionsOfALostManifest(t *testing.T) {
 func drawRequests(c *treetest.Cluster, sessionCount uint64) (sessions []format.SessionRequests) {
 	for hash := range sessionCount {
 		request := format.Request{Digest: binary.BigEndian.Uint64(c.NewMessages(1, 8)[0]), RemovalTime: 1}
-		sessions = append(sessions, format.SessionRequests{RoutingHash: keyspace.RoutingHash(hash),
+		sessions = append(sessions, format.SessionRequests{SessionHash: keyspace.SessionHash(hash),
 			Requests: []format.Request{request}})
 	}
 	return sessions

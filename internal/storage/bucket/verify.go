@@ -83,10 +83,6 @@ func Verify(
 	if err := v.verifyRange(ctx, keyspace.AllHashes); err != nil {
 		return v.report, err
 	}
-	_, err := ReadTenantTable(ctx, store)
-	if err = v.recordDamage(err); err != nil {
-		return v.report, err
-	}
 	settings, err := ReadSettings(ctx, runtime, store)
 	err = errors.Join(v.recordDamage(cmp.Or(err, settings.Damage)), v.recordDamage(verifyMarker(ctx, store)))
 	return v.report, err
@@ -254,7 +250,7 @@ func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest
 			continue
 		}
 		v.damagedKeys[file] = map[string]error{}
-		cause := v.verifyRun(ctx, keyspace.GetSessionRange(manifest), run, v.damagedKeys[file])
+		cause := v.verifyRun(ctx, hashRange, run, v.damagedKeys[file])
 		v.isVerified[file] = cause == nil
 		if err := damage.addResult(cause, run.File); err != nil {
 			return nil, err
@@ -336,7 +332,7 @@ func (v *verifier) verifyDedupSection(ctx context.Context, section *formatpb.Ded
 // verifyRun also reads the extents that newer runs have replaced, because a compaction may copy them.
 // It returns the damage of the index, and adds the first defect of each data object to damagedKeys.
 func (v *verifier) verifyRun(
-	ctx context.Context, hashRange keyspace.SessionRange, run *formatpb.Run, damagedKeys map[string]error,
+	ctx context.Context, hashRange keyspace.Range, run *formatpb.Run, damagedKeys map[string]error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -358,7 +354,7 @@ func (v *verifier) verifyRun(
 
 // verifyObjects adds the first defect of each of objects, the run's object table, to damagedKeys.
 func (v *verifier) verifyObjects(
-	ctx context.Context, hashRange keyspace.SessionRange, reader tree.RunReader,
+	ctx context.Context, hashRange keyspace.Range, reader tree.RunReader,
 	objects []format.Object, damagedKeys map[string]error,
 ) error {
 	run, loader := reader.Run, tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
@@ -435,7 +431,7 @@ func (v *verifier) verifyCoverage(ctx context.Context, manifest *format.Manifest
 		return err
 	}
 	var sessionCount, messageCount int64
-	sessions := tree.NewSessionIterator(readers, keyspace.GetSessionRange(manifest), "")
+	sessions := tree.NewSessionIterator(readers, keyspace.GetRange(manifest), "")
 	for sessions.Next() {
 		switch head := sessions.Head; {
 		case head.Version > manifest.LastVersion:

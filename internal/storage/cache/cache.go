@@ -67,7 +67,6 @@ type Cache struct {
 	tasks          *sched.Group
 	expirySignal   sched.Signal
 	fetchSemaphore *sched.Semaphore
-	window         *fetchWindow
 	hedging        *hedgePolicy
 	buffers        *mempool.Pool[mempool.Buffer] // zeroed
 	maxAge         atomic.Int64                  // a time.Duration
@@ -77,8 +76,6 @@ type Cache struct {
 	slabs         []*slab // sorted by id; the last one receives the appends
 	lastSlabID    uint64
 	prefetchBytes int64
-	// extraSlabCount is allowed beyond maxSlabCount.
-	extraSlabCount int
 }
 
 // New returns an empty Cache.
@@ -99,7 +96,6 @@ func New(options Options) (*Cache, error) {
 		tasks:          sched.NewGroup(options.Runtime, 0),
 		expirySignal:   options.Runtime.NewSignal(),
 		fetchSemaphore: sched.NewSemaphore(options.Runtime, maxFetchBytes),
-		window:         newFetchWindow(options.Runtime),
 		objects:        map[string]*object{},
 		hedging:        newHedgePolicy(),
 		buffers:        mempool.NewBufferPool(int(slabSize)),
@@ -108,13 +104,6 @@ func New(options Options) (*Cache, error) {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.tasks.Go(c.runExpiry)
 	return c, nil
-}
-
-// SetExtraSize lets the slabs exceed Options.MemorySize by size. Later insertions remove the slabs beyond a lower size.
-func (c *Cache) SetExtraSize(size int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.extraSlabCount = int(size) / c.slabSize
 }
 
 // Close cancels the fetches and waits for the background tasks.

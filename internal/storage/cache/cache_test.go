@@ -128,19 +128,6 @@ func TestNewestInsertedObjectsAreServed(t *testing.T) {
 	})
 }
 
-func TestExtraSizeIsUsedAndReleased(t *testing.T) {
-	runWithCache(t, Options{}, func(f *fixture) {
-		f.SetExtraSize(2 * testMemorySize)
-		if keys := f.insertObjects("a", 30); !f.isCached(keys[12]) || f.isCached(keys[9]) {
-			f.t.Errorf("expected the newest 18 to 20 objects in %d bytes", 3*testMemorySize)
-		}
-		f.SetExtraSize(0)
-		if keys := f.insertObjects("b", 20); !f.isCached(keys[15]) || f.isCached(keys[12]) {
-			f.t.Errorf("expected the newest 5 to 7 objects in %d bytes", testMemorySize)
-		}
-	})
-}
-
 func TestEvictRemovesOnlyItsObjects(t *testing.T) {
 	runWithCache(t, Options{}, func(f *fixture) {
 		keys := f.insertObjects("a", 3)

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -17,10 +16,10 @@ const (
 	// Ranges of one object share a GET if at most maxGapSize bytes lie between them.
 	maxGapSize       = 128 << 10
 	maxCoalescedSize = 4 << 20
-	maxFetchBytes    = 64 << 20
-	// A prefetch counts as at least minFetchWeight of maxPrefetchBytes, which leaves half of the bytes and of the
-	// fetches to the reads that a caller waits for.
-	minFetchWeight   = maxFetchBytes / maxFetchCount
+	// A fetch counts as at least minFetchWeight of maxFetchBytes, so at most 256 run at once.
+	maxFetchBytes  = 64 << 20
+	minFetchWeight = 256 << 10
+	// maxPrefetchBytes leaves the rest of maxFetchBytes to the reads that a caller waits for.
 	maxPrefetchBytes = maxFetchBytes / 2
 )
 
@@ -49,13 +48,16 @@ func (c *Cache) Read(ctx context.Context, ranges []Range) ([][]byte, error) {
 		}
 	}
 	results := make([][]byte, len(ranges))
-	if c.readCachedRanges(ranges, results) {
-		return results, nil
+	for index, requested := range ranges {
+		results[index], _ = c.ReadCached(requested)
 	}
-	spans, err := c.startFetches(ctx, ranges, results)
+	spans := c.coalesceMissingRanges(ranges, results)
 	defer c.leaveFetches(spans)
-	if err != nil {
-		return nil, err
+	for _, missing := range spans {
+		c.metrics.storeReads.Add(float64(len(missing.rangeIndexes)))
+		if err := c.joinOrStartFetch(ctx, missing, ranges); err != nil {
+			return nil, err
+		}
 	}
 	for _, missing := range spans {
 		fetched := missing.fetch.Range
@@ -75,36 +77,6 @@ func (c *Cache) Read(ctx context.Context, ranges []Range) ([][]byte, error) {
 	return results, nil
 }
 
-// readCachedRanges sets those nil results that are in memory, and reports whether none is missing afterwards.
-func (c *Cache) readCachedRanges(ranges []Range, results [][]byte) (isComplete bool) {
-	isComplete = true
-	for index, requested := range ranges {
-		if results[index] == nil {
-			results[index], _ = c.ReadCached(requested)
-			isComplete = isComplete && (results[index] != nil || requested.Length == 0)
-		}
-	}
-	return isComplete
-}
-
-// startFetches returns the spans of the missing results, also with an error.
-func (c *Cache) startFetches(ctx context.Context, ranges []Range, results [][]byte) ([]*span, error) {
-	tokenName := backend.GetTokenName(ctx)
-	if err := c.window.acquireTurn(ctx, tokenName); err != nil {
-		return nil, err
-	}
-	defer c.window.turns.Release(tokenName)
-	c.readCachedRanges(ranges, results) // An earlier read may have fetched some during the wait.
-	spans := c.coalesceMissingRanges(ranges, results)
-	for _, missing := range spans {
-		c.metrics.storeReads.Add(float64(len(missing.rangeIndexes)))
-		if err := c.joinOrStartFetch(ctx, missing, ranges); err != nil {
-			return spans, err
-		}
-	}
-	return spans, nil
-}
-
 // getPart returns the bytes of part from data, which holds r.
 func (r Range) getPart(data []byte, part Range) []byte {
 	return data[part.Offset-r.Offset:][:part.Length:part.Length]
@@ -112,9 +84,6 @@ func (r Range) getPart(data []byte, part Range) []byte {
 
 // Prefetch starts to cache ranges in the background, as far as maxPrefetchBytes and the memory size allow.
 func (c *Cache) Prefetch(ranges []Range) {
-	if !c.window.hasSpareCalls() {
-		return
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var missing []Range
@@ -197,28 +166,21 @@ func (c *Cache) joinOrStartFetch(ctx context.Context, missing *span, ranges []Ra
 	if isJoined {
 		return nil
 	}
-	if err := c.window.slots.Acquire(ctx, 1); err != nil {
+	weight := max(missing.Length, minFetchWeight)
+	if err := c.fetchSemaphore.Acquire(ctx, weight); err != nil {
 		return err
-	}
-	if err := c.fetchSemaphore.Acquire(ctx, missing.Length); err != nil {
-		c.window.releaseSlot(false)
-		return err
-	}
-	release := func(isSuccess bool) {
-		c.fetchSemaphore.Release(missing.Length)
-		c.window.releaseSlot(isSuccess)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
-		release(false)
+		c.fetchSemaphore.Release(weight)
 		return ErrClosed
 	}
 	if c.joinFetchLocked(missing) {
-		release(false)
+		c.fetchSemaphore.Release(weight)
 		return nil
 	}
-	fetchCtx, cancel := context.WithCancel(objstore.WithThrottlingHandler(c.ctx, c.window.recordThrottling))
+	fetchCtx, cancel := context.WithCancel(c.ctx)
 	started := &fetch{
 		Range: missing.Range, result: sched.NewFuture[[]byte](c.options.Runtime), cancel: cancel, readerCount: 1,
 	}
@@ -230,7 +192,8 @@ func (c *Cache) joinOrStartFetch(ctx context.Context, missing *span, ranges []Ra
 		parts = append(parts, ranges[index])
 	}
 	c.tasks.Go(func() error {
-		release(c.runFetch(fetchCtx, started, target, parts))
+		defer c.fetchSemaphore.Release(weight)
+		c.runFetch(fetchCtx, started, target, parts)
 		return nil
 	})
 	return nil
@@ -274,7 +237,7 @@ func (c *Cache) leaveFetches(spans []*span) {
 }
 
 // runFetch caches parts, but not the gaps between them, and sets the result of running.
-func (c *Cache) runFetch(ctx context.Context, running *fetch, target *object, parts []Range) (isSuccess bool) {
+func (c *Cache) runFetch(ctx context.Context, running *fetch, target *object, parts []Range) {
 	data, err := c.getHedged(ctx, running.Range)
 	if err == nil {
 		for _, part := range parts {
@@ -288,7 +251,6 @@ func (c *Cache) runFetch(ctx context.Context, running *fetch, target *object, pa
 	c.releaseObjectLocked(target)
 	c.mutex.Unlock()
 	running.result.Set(data, err)
-	return err == nil
 }
 
 // getHedged returns the first result of one GET and, if that is slow, a second one.
@@ -305,7 +267,7 @@ func (c *Cache) getHedged(ctx context.Context, requested Range) ([]byte, error) 
 	c.tasks.Go(get)
 	data, err := result.Wait(ctx, c.hedging.getDelay(requested.Length))
 	if errors.Is(err, sched.ErrTimeout) {
-		if c.window.hasSpareCalls() && c.hedging.takeToken() {
+		if c.hedging.takeToken() {
 			c.metrics.hedgedFetches.Inc()
 			c.tasks.Go(get)
 		}

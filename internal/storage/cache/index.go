@@ -110,8 +110,7 @@ func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
 }
 
 func (c *Cache) addSlabLocked() *slab {
-	// Erasing a slab delays the readers, so a cache that is too large shrinks by one at a time.
-	for range min(2, len(c.slabs)+1-c.maxSlabCount-c.extraSlabCount) {
+	if len(c.slabs) == c.maxSlabCount {
 		c.removeSlabLocked(c.slabs[0])
 	}
 	c.lastSlabID++

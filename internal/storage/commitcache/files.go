@@ -66,14 +66,10 @@ func (f *file) readRange(offset, length int64) ([]byte, error) {
 	return slices.Clone(blocks[skippedSize:][:length]), nil
 }
 
-func (c *Cache) writeBlocks(f *file, blocks []byte, offset int64, pacer *pacing.Pacer) error {
+func (f *file) writeBlocks(blocks []byte, offset int64, pacer *pacing.Pacer) error {
 	for chunk := range slices.Chunk(blocks, ioSize) {
-		startTime := c.options.Runtime.Elapsed()
 		if _, err := f.handle.WriteAt(chunk, offset); err != nil {
 			return fmt.Errorf("write %s at offset %d: %w", f.name, offset, err)
-		}
-		if len(chunk) == ioSize {
-			c.options.Scheduler.RecordCacheWrite(ioSize, c.options.Runtime.Elapsed()-startTime)
 		}
 		offset += int64(len(chunk))
 		pacer.CountBytes(len(chunk))
@@ -184,7 +180,7 @@ func (c *Cache) finishFile(finished *file, pacer *pacing.Pacer) error {
 	zeros := disk.NewAlignedBuffer(min(ioSize, c.batchSize))
 	for offset := finished.writeOffset; offset < finished.staleSize; offset += int64(len(zeros)) {
 		size := min(int64(len(zeros)), roundUpToBlock(finished.staleSize-offset))
-		if err := c.writeBlocks(finished, zeros[:size], offset, pacer); err != nil {
+		if err := finished.writeBlocks(zeros[:size], offset, pacer); err != nil {
 			return err
 		}
 	}

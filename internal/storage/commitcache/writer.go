@@ -52,11 +52,7 @@ type Writer struct {
 
 // NewWriter returns a Writer that works at the rate of pacing.CacheFill. The caller must close it.
 func (c *Cache) NewWriter(ctx context.Context) *Writer {
-	return c.NewWriterWithPacer(ctx, c.options.Scheduler.NewPacer(ctx, pacing.CacheFill))
-}
-
-// NewWriterWithPacer is NewWriter at the rate of pacer.
-func (c *Cache) NewWriterWithPacer(ctx context.Context, pacer *pacing.Pacer) *Writer {
+	pacer := c.options.Scheduler.NewPacer(ctx, pacing.CacheFill)
 	w := &Writer{cache: c, ctx: ctx, pacer: pacer, buffer: c.batchBuffers.Acquire()}
 	w.records, w.startTime = w.buffer.Data[:0], c.options.Runtime.Elapsed()
 	_, w.err = c.loaded.Wait(ctx, sched.NoTimeout)
@@ -178,7 +174,7 @@ func (w *Writer) writeRecords(target *file, recordsOffset int64) error {
 	var writtenSize int64
 	writeUntil := func(end int64) error {
 		blocks := w.records[writtenSize:end]
-		err := w.cache.writeBlocks(target, blocks, recordsOffset+writtenSize, w.pacer)
+		err := target.writeBlocks(blocks, recordsOffset+writtenSize, w.pacer)
 		clear(blocks)
 		writtenSize = end
 		return err
@@ -203,7 +199,7 @@ func (c *Cache) writeHeader(target *file, header batchHeader, directory []byte) 
 	header.nodeID, header.position = c.options.NodeID, target.getPosition(offset)
 	header.oldestTime = runtime.Now().Add(target.oldestWriteAt - runtime.Elapsed()).UnixMicro()
 	target.writeOffset += header.getBatchSize()
-	return c.writeBlocks(target, encodeHeader(header, directory), offset, nil)
+	return target.writeBlocks(encodeHeader(header, directory), offset, nil)
 }
 
 func (c *Cache) indexBatch(directory []byte, recordsPosition uint64, pacer *pacing.Pacer) {

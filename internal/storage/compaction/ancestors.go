@@ -34,8 +34,6 @@ type supersededRanges struct {
 	isComplete map[format.ManifestID]bool
 	isListed   map[string]bool
 	states     map[keyspace.Range]bucket.RangeState
-	files      map[*format.Manifest]manifestFiles
-	kept       *keptStates
 
 	// batch holds data objects of batchWriter that only the object tables can tell from shared ones.
 	batch          tree.ObjectSet
@@ -45,12 +43,8 @@ type supersededRanges struct {
 	keys []string
 	// hasNeededKeys is true if keys remain that will soon become orphans.
 	hasNeededKeys bool
-	// hasKeptKeys is true if keys remain that only the history window needs.
-	hasKeptKeys bool
-	// hasNeededDedupFiles replaces both for the files that have only a deduplication section.
+	// hasNeededDedupFiles replaces it for the files that have only a deduplication section.
 	hasNeededDedupFiles bool
-	// hasUndecidedKeys is true if objects remain because a part of the history was unreadable.
-	hasUndecidedKeys bool
 	// retentionCause is nil unless keys remain because a replacement is damaged.
 	retentionCause error
 	// oldestAncestor covers the own range and the writers of the needed keys.
@@ -76,13 +70,12 @@ func (c *manifestCache) Get(ctx context.Context, key string, offset, length int6
 	return content, err
 }
 
-func newSupersededRanges(options Options, own *format.Manifest, kept *keptStates) *supersededRanges {
+func newSupersededRanges(options Options, own *format.Manifest) *supersededRanges {
 	store := &manifestCache{Store: options.Store, contents: map[string][]byte{}}
 	return &supersededRanges{
 		store: store, options: options, own: own, isListed: collectListedKeys(own),
 		oldestAncestor: keyspace.GetRange(own),
 		states:         map[keyspace.Range]bucket.RangeState{}, isComplete: map[format.ManifestID]bool{},
-		files: map[*format.Manifest]manifestFiles{}, kept: kept,
 	}
 }
 
@@ -96,47 +89,31 @@ func hasRun(manifests []*format.Manifest, isSelected func(*formatpb.Run) bool) b
 	})
 }
 
-// manifestFiles has the index files of one manifest, in which a search can look up thousands of keys.
-type manifestFiles struct {
-	isUsed map[format.ObjectID]bool
-	// isOwnDedupFile has those that hold only a deduplication section. No erasure waits for such a file, and an idle
-	// partition keeps it indefinitely.
-	isOwnDedupFile map[format.ObjectID]bool
-}
-
-func (s *supersededRanges) getFiles(manifest *format.Manifest) manifestFiles {
-	files, isCached := s.files[manifest]
-	if isCached {
-		return files
-	}
-	files = manifestFiles{isUsed: map[format.ObjectID]bool{}, isOwnDedupFile: map[format.ObjectID]bool{}}
-	for _, file := range format.GetIndexFiles(manifest) {
-		files.isUsed[format.GetFileID(file)] = true
-	}
-	for _, section := range manifest.DedupSections {
-		if !format.HasSessionIDs(section) {
-			files.isOwnDedupFile[format.GetFileID(section.File)] = true
-		}
-	}
-	s.files[manifest] = files
-	return files
-}
-
-func (s *supersededRanges) isOwnDedupFile(manifests []*format.Manifest, id format.ObjectID) bool {
+// isOwnDedupFile reports whether the file with id holds only a deduplication section of manifests. No erasure
+// waits for such a file, and an idle partition keeps it indefinitely.
+func isOwnDedupFile(manifests []*format.Manifest, id format.ObjectID) bool {
 	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
-		return s.getFiles(manifest).isOwnDedupFile[id]
+		return slices.ContainsFunc(manifest.DedupSections, func(section *formatpb.DedupSection) bool {
+			return !format.HasSessionIDs(section) && format.GetFileID(section.File) == id
+		})
 	})
 }
 
 func (s *supersededRanges) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
 	successors, err := s.loadSuccessors(ctx, key, id.Range, id.Generation)
-	hasFile := func(manifest *format.Manifest) bool { return s.getFiles(manifest).isUsed[id] }
+	hasFile := func(manifest *format.Manifest) bool {
+		isFile := func(file *formatpb.IndexFile) bool { return format.GetFileID(file) == id }
+		return slices.ContainsFunc(format.GetIndexFiles(manifest), isFile)
+	}
 	hasPlainData := func(run *formatpb.Run) bool { return format.ContainsWriter(run.DataRanges, id.Range) }
+	hasSharedData := func(run *formatpb.Run) bool { return format.ContainsWriter(run.EncryptedRanges, id.Range) }
 	switch {
 	case len(successors) == 0:
 		return err
+	case isData && id.Range == s.batchWriter && s.batch.GetAddedCount() > 0:
+		return s.addToBatch(ctx, id, successors)
 	case !isData && slices.ContainsFunc(successors, hasFile):
-		if s.isOwnDedupFile(successors, id) {
+		if isOwnDedupFile(successors, id) {
 			s.hasNeededDedupFiles = true
 		} else {
 			s.recordNeededKey(id.Range)
@@ -145,24 +122,8 @@ func (s *supersededRanges) addObject(ctx context.Context, key string, id format.
 	case isData && hasRun(successors, hasPlainData):
 		s.recordNeededKey(id.Range)
 		return nil
-	}
-	kept, err := s.kept.loadWriter(ctx, id.Range, successors)
-	if err != nil {
-		return err
-	}
-	if kept.isKept {
-		s.hasKeptKeys, s.oldestAncestor = true, s.oldestAncestor.CoverRange(id.Range)
-		if kept.oldest == nil || !isFenced(kept.oldest, id) || !isData && hasFile(kept.oldest) {
-			return nil
-		}
-	}
-	if isData {
+	case isData && hasRun(successors, hasSharedData):
 		return s.addToBatch(ctx, id, successors)
-	}
-	// An erasure can wait for any other index file, so an unreadable manifest keeps none.
-	if oldest, _, err := s.kept.readOldest(ctx, id.Range, successors); err != nil || s.isOwnDedupFile(oldest, id) {
-		s.hasNeededDedupFiles = true
-		return err
 	}
 	return s.addUnreferencedKey(ctx, key, id.Range, successors)
 }
@@ -272,10 +233,6 @@ func (s *supersededRanges) finishBatch(ctx context.Context) error {
 			s.recordNeededKey(s.batchWriter)
 		}
 	}
-	if isComplete, err := s.kept.removeKeptObjects(ctx, s.batchWriter, successors, &s.batch); !isComplete {
-		s.hasUndecidedKeys = true
-		return err
-	}
 	for id := range s.batch.IterateIDs() {
 		if err := s.addUnreferencedKey(ctx, id.GetDataKey(), s.batchWriter, successors); err != nil {
 			return err
@@ -322,9 +279,18 @@ func (s *supersededRanges) confirmReplacements(ctx context.Context, manifests []
 	})
 	causes := make([]error, len(unchecked))
 	if err := sched.RunConcurrently(s.options.Runtime, successorCheckCount, len(unchecked), func(index int) error {
-		var err error
-		causes[index], err = s.findRetentionCause(ctx, unchecked[index], maxReloadCount)
-		return err
+		manifest := unchecked[index]
+		damaged, err := bucket.FindDamagedReplacements(ctx, s.options.Runtime, s.options.Store, manifest, nil)
+		switch {
+		case tree.IsDamage(err):
+			key := format.GetManifestID(manifest).GetKey()
+			causes[index] = fmt.Errorf("confirm the replacements of %s: %w", key, err)
+		case err != nil:
+			return err
+		case len(damaged) > 0:
+			causes[index] = newRetentionError(damaged[0].Key, errAwaitsRepair)
+		}
+		return nil
 	}); err != nil {
 		return false, err
 	}
@@ -334,37 +300,4 @@ func (s *supersededRanges) confirmReplacements(ctx context.Context, manifests []
 	}
 	isIncomplete := func(manifest *format.Manifest) bool { return !s.isComplete[format.GetManifestID(manifest)] }
 	return !slices.ContainsFunc(manifests, isIncomplete), nil
-}
-
-// findRetentionCause returns nil if the unconfirmed replacements of manifest are intact. Its partition may have
-// replaced and collected them during the search, so the newest manifests decide after a failure.
-func (s *supersededRanges) findRetentionCause(
-	ctx context.Context, manifest *format.Manifest, reloadCount int,
-) (cause, err error) {
-	id := format.GetManifestID(manifest)
-	damaged, err := bucket.FindDamagedReplacements(ctx, s.options.Runtime, s.options.Store, manifest, nil)
-	switch {
-	case tree.IsDamage(err):
-		cause = fmt.Errorf("confirm the replacements of %s: %w", id.GetKey(), err)
-	case err != nil || len(damaged) == 0:
-		return nil, err
-	default:
-		cause = newRetentionError(damaged[0].Key, errAwaitsRepair)
-	}
-	if reloadCount == 0 {
-		return cause, nil
-	}
-	state, err := bucket.LoadRangeState(ctx, s.options.Store, id.Range)
-	isNoSuccessor := func(newest *format.Manifest) bool {
-		return newest.Generation != id.Generation || newest.LogIndex <= id.LogIndex
-	}
-	if err != nil || state.HasDerivedManifest || slices.ContainsFunc(state.Manifests, isNoSuccessor) {
-		return cause, err
-	}
-	for _, newest := range state.Manifests {
-		if cause, err := s.findRetentionCause(ctx, newest, reloadCount-1); cause != nil || err != nil {
-			return cause, err
-		}
-	}
-	return nil, nil
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // These bound the lists in one manifest edit, together with Layout.FreedObjectLimit. The rest of the work
-// is left to the next edit. docs/overload.md lists the main bounds.
+// is left to the next edit. docs/bounds.md lists all bounds.
 const (
 	// maxRewrittenObjectCount bounds the intact objects that one job copies.
 	maxRewrittenObjectCount = 4096

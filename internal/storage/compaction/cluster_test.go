@@ -23,10 +23,10 @@ const (
 // testCluster adds a maintainer for each partition.
 type testCluster struct {
 	*treetest.Cluster
-	eraseDeadline, historyWindow time.Duration
-	history                      *History
-	cancel                       context.CancelFunc
-	maintainers                  *sched.Group
+	eraseDeadline time.Duration
+	history       *History
+	cancel        context.CancelFunc
+	maintainers   *sched.Group
 	// running has the maintainer of each partition.
 	running     []*Maintainer
 	isFlushLate bool
@@ -61,7 +61,6 @@ func (c *testCluster) getOptions() Options {
 			Runtime:   c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
 		}),
 		IsFlushLate:     func() bool { return c.isFlushLate },
-		HistoryWindow:   c.historyWindow,
 		writesPlainRuns: &c.hasOldNodes,
 	}
 }

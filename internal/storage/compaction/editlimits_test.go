@@ -108,7 +108,7 @@ func TestSearchForOrphansHoldsOnlyOneBatchOfKeys(t *testing.T) {
 		filter := newReferenceFilter(current, batchSize)
 		for sequence := range uint64(10 * batchSize) {
 			id := format.ObjectID{Sequence: sequence}
-			c.Check(filter.addObject(context.Background(), id.GetDataKey(), id, true))
+			c.Check(filter.addObject(id.GetDataKey(), id, true))
 			if count := filter.batch.GetAddedCount(); count > batchSize {
 				t.Fatalf("the search holds %d keys, expected at most %d", count, batchSize)
 			}

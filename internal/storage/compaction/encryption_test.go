@@ -225,9 +225,7 @@ func TestUnencryptedObjectIsEncryptedByItsFirstErasure(t *testing.T) {
 			c.hasOldNodes = step.hasOldNodes
 			c.Delete(getSessionID(index))
 			size := c.finishErasure()
-			plain := c.Partitions[0].GetManifest().CloneVT()
-			plain.HasRoutingKeys = false // A cluster with old nodes has none.
-			version := format.EncodeManifest(plain)[format.HeaderSize-1]
+			version := format.EncodeManifest(c.Partitions[0].GetManifest())[format.HeaderSize-1]
 			if (size > 0) != step.copiesData || version != format.SelectVersion(!step.hasOldNodes) {
 				t.Fatalf("step %+v uploaded %d bytes of data, and left a manifest of version %d", step, size, version)
 			}

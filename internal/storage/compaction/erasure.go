@@ -138,7 +138,7 @@ func (m *Maintainer) resolvePurges(current *tree.Tree, selected plan, pace tree.
 		newerRuns := current.GetRuns()[index+1+slices.IndexFunc(runs[index+1:], hasRemoval) : selected.end]
 		needsPurge := hasRemoval(run)
 		if !needsPurge {
-			hashRange := keyspace.GetSessionRange(current.Manifest())
+			hashRange := keyspace.GetRange(current.Manifest())
 			needsPurge, err = tree.NeedsPurge(current.OpenRun(index), newerRuns, hashRange, pace)
 		}
 		switch {

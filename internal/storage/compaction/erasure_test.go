@@ -117,17 +117,17 @@ func TestShrunkenRunsAreJoinedOnlyAfterAllPurges(t *testing.T) {
 
 func TestPurgedRunRemembersRequestsUntilTheReplayWindowEnds(t *testing.T) {
 	const digest = 77
-	hash := keyspace.Plain.GetRoutingHash("long")
+	hash := keyspace.HashSessionID("long")
 	// The truncation removes no message of the request, nor any other of its run.
 	for _, kept := range []format.IndexRange{{}, {Next: 7}} {
 		runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
 			pending := []format.SessionRequests{
-				{RoutingHash: hash, Requests: []format.Request{{Digest: digest, Messages: format.IndexRange{Next: 2}}}},
+				{SessionHash: hash, Requests: []format.Request{{Digest: digest, Messages: format.IndexRange{Next: 2}}}},
 			}
 			c.AdjustInput = func(input *tree.FlushInput) { input.Requests, pending = pending, nil }
 			c.writeFullRuns()
 			removal := format.Removal{Time: c.Runtime.Now().UnixMicro(), Kept: kept}
-			pending = []format.SessionRequests{{RoutingHash: hash, Removal: removal}}
+			pending = []format.SessionRequests{{SessionHash: hash, Removal: removal}}
 			c.Truncate("long", kept.Next)
 			var results []bool
 			for index := range 2 {
@@ -144,7 +144,7 @@ func TestPurgedRunRemembersRequestsUntilTheReplayWindowEnds(t *testing.T) {
 	}
 }
 
-func (c *testCluster) isReplay(sessionHash keyspace.RoutingHash, digest uint64) bool {
+func (c *testCluster) isReplay(sessionHash keyspace.SessionHash, digest uint64) bool {
 	current, _ := c.Partitions[0].AcquireTree(context.Background())
 	defer current.Release()
 	hasRequest, err := current.HasRequest(sessionHash, digest)

@@ -25,8 +25,6 @@ type Health struct {
 	Damage *pb.BucketDamage
 	// Each error is empty unless its task fails repeatedly.
 	CompactionError, CollectionError, ScrubError string
-	// HistoryRemovalTime is the oldest removal whose bytes the history window keeps, or 0.
-	HistoryRemovalTime int64
 }
 
 // task is the state of one repeated step of a Maintainer.
@@ -71,8 +69,6 @@ func (m *Maintainer) GetHealth(manifest *format.Manifest) Health {
 		CompactionError: getFirstError(&m.compactionTask),
 		CollectionError: getFirstError(&m.collectionTask),
 		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask, &m.sharingTask),
-
-		HistoryRemovalTime: m.collector.archive.removalTime.Load(),
 	}
 	if health.CollectionError == "" && m.collector.hasRetainedObjects.Load() {
 		health.CollectionError = "a restore has retained the objects of a lost partition, whose messages are not " +
@@ -87,14 +83,13 @@ func (m *Maintainer) HasCollectedAncestors() bool {
 	return m != nil && m.collector.hasCollectedAncestors.Load()
 }
 
-// IsAncestorCollectionLate reports whether the history window, or a failing or slow search, may have left keys of an
-// ancestor. Any task may call it, also on a nil Maintainer.
+// IsAncestorCollectionLate reports whether a failing or slow search may have left keys of an ancestor. Any
+// task may call it, also on a nil Maintainer.
 func (m *Maintainer) IsAncestorCollectionLate() bool {
-	if m == nil {
+	if m == nil || m.collector.hasCollectedAncestors.Load() {
 		return false
 	}
-	return m.collector.keepsAncestors.Load() || !m.collector.hasCollectedAncestors.Load() &&
-		int64(m.options.Runtime.Elapsed()-m.options.schedule.JobDuration) > m.collector.searchedAt.Load()
+	return int64(m.options.Runtime.Elapsed()-m.options.schedule.JobDuration) > m.collector.searchedAt.Load()
 }
 
 // GetOldestAncestor returns the widest range of which the last search has left keys, which is the partition's own

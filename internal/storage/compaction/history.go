@@ -37,34 +37,6 @@ type partitionHistory struct {
 	dueTimes [periodicWorkCount]time.Duration
 	// objectLimit bounds the objects that one job rewrites after an interrupted job. 0 means no limit.
 	objectLimit int
-	// recordsSeen is oldest first.
-	recordsSeen []recordObservation
-}
-
-// recordObservation says that the history records up to id existed at seenAt.
-type recordObservation struct {
-	id     format.HistoryRecordID
-	seenAt time.Duration
-}
-
-// observeRecords takes the newest history record of a partition, and returns the newest one that the node has known for
-// window. The result precedes all records if there is none.
-func (h *History) observeRecords(
-	manifest *format.Manifest, newest format.HistoryRecordID, now, window time.Duration,
-) (outlived format.HistoryRecordID) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	seen := &h.getPartitionLocked(manifest).recordsSeen
-	if count := len(*seen); count == 0 || now-(*seen)[count-1].seenAt >= window/expiryDelayDivisor {
-		*seen = append(*seen, recordObservation{newest, now})
-	}
-	for len(*seen) > 1 && now-(*seen)[1].seenAt >= window {
-		*seen = (*seen)[1:]
-	}
-	if now-(*seen)[0].seenAt >= window {
-		outlived = (*seen)[0].id
-	}
-	return outlived
 }
 
 // NewHistory returns an empty History.

@@ -88,18 +88,12 @@ type Options struct {
 	Scrub                      *scrub.Node
 	Logger                     *slog.Logger
 	Metrics                    *Metrics
-	// HistoryWindow is the time for which replaced manifests and objects stay in the bucket.
-	HistoryWindow time.Duration
-	// MayKeepHistory, unless nil, reports whether clusterformat.HistoryWindow is active. Any task may call it.
-	MayKeepHistory func() bool
 	// IsFlushLate reports whether the node's flushes need the store's bandwidth. Any task may call it.
 	IsFlushLate func() bool
 	// writesPlainRuns lets a test create the data that the merges of the first release have stored.
 	writesPlainRuns *bool
 	// IsIndexFull, unless nil, reports whether the index of a voter has reached its limit. Any task may call it.
 	IsIndexFull func() bool
-	// HasUnflushedWrite, unless nil, reports whether another flush will follow. Any task may call it.
-	HasUnflushedWrite func() bool
 
 	// NewMaintainer derives schedule from EraseDeadline.
 	schedule clustersettings.EraseSchedule

@@ -278,7 +278,6 @@ func TestSteadyLoadStaysWithinTheBudgetsAndEndsCompacted(t *testing.T) {
 		if writeCount := c.countWrites() - separateManifestCount; writeCount > 4*flushCount {
 			t.Fatalf("%d flushes caused %d store writes, expected at most 4 each", flushCount, writeCount)
 		}
-		c.WritesManifestCopies = true // Otherwise the scrub would write the last one, at any time.
 		c.AdvanceTime(3 * collectionInterval)
 		c.checkNoGarbage()
 		c.checkNoWrites(time.Hour)

@@ -2,13 +2,11 @@ package compaction
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -29,37 +27,28 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) (err 
 	}
 	// A search that an earlier maintainer scheduled does not replace this one's first search, which
 	// leaves time for the uploads of the previous leader to arrive.
-	isScheduled := now >= c.nextOrphanSearchAt || !c.isSearchFailing && c.needsSearch.Load()
+	isScheduled := now >= c.nextOrphanSearchAt
 	if !isScheduled && (c.isSearchFailing || now < history.limitDueTime(manifest, orphanSearch, c.nextOrphanSearchAt)) {
 		return nil
 	}
 	c.isSearchFailing = true
-	c.needsSearch.Store(false)
 	if isScheduled {
 		c.nextOrphanSearchAt = now + min(collectionInterval, c.options.schedule.JobDuration) // applies after a failure
 	}
 	fence := c.partition.GetKeyAllocator().GetFence()
 	own := newReferenceFilter(current, c.options.Trees.GetLayout().ListingBatchSize)
-	retained, err := c.listRetainedRanges(ctx, manifest)
-	if err != nil {
-		return err
-	}
-	others := newSupersededRanges(c.options, manifest, c.newKeptStates(retained))
-	if err := own.loadKeptState(ctx, others.kept); err != nil {
-		return err
-	}
+	others := newSupersededRanges(c.options, manifest)
 	if err := c.listKeys(ctx, own, others, fence); err != nil {
 		return err
 	}
 	// Erasures wait for an ancestor's keys, so those do not wait for the fence, which takes one more publication.
 	// Their edit has the fence instead, so no own key is deferred by more than one search.
 	edit, defersOwnKeys := format.NewEdit(manifest), len(others.keys) > 0
-	if err := own.finishBatch(ctx); err != nil {
+	if err := own.finishBatch(); err != nil {
 		return err
 	}
 	ownKeys := own.listFencedKeys()
-	// With a history, a key is decided only once the oldest kept manifest has that fence.
-	if needsFence := len(ownKeys) < len(own.keys); needsFence && (defersOwnKeys || own.keepsAll || own.oldest != nil) {
+	if needsFence := len(ownKeys) < len(own.keys); needsFence && defersOwnKeys {
 		edit.Fence = fence
 	} else if needsFence {
 		ownKeys, err = c.findOwnOrphans(ctx, own, fence)
@@ -72,8 +61,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) (err 
 	// An orphan can hold removed bytes, so the next search and its deletes must end within the stage too.
 	interval := min(orphanInterval, c.options.schedule.CollectionStage-c.options.schedule.JobDuration)
 	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount ||
-		c.hasRetainedObjects.Load() || others.hasKeptKeys || others.hasUndecidedKeys ||
-		own.keepsAll || own.isIncomplete {
+		c.hasRetainedObjects.Load() {
 		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
 	} else if defersOwnKeys {
 		interval = 0
@@ -85,8 +73,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) (err 
 	history.clearDueTime(manifest, orphanSearch)
 	c.hasSearched.Store(true)
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
-	c.keepsAncestors.Store(others.hasKeptKeys)
-	if err := c.collectOrphans(ctx, manifest, edit, others.keys); err != nil {
+	if err := c.collectOrphans(ctx, edit, others.keys); err != nil {
 		return err
 	}
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys)
@@ -106,8 +93,12 @@ func (c *collector) listKeys(
 ) error {
 	manifest := own.current.Manifest()
 	ownRange := keyspace.GetRange(manifest)
-	retained, hasRetainedObjects := others.kept.retained, false
-	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
+	retained, err := c.listRetainedRanges(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	hasRetainedObjects := false
+	err = bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
 		id, isData, ok := format.ParseObjectKey(key)
 		switch {
 		case !ok || id.Generation > manifest.Generation:
@@ -116,7 +107,7 @@ func (c *collector) listKeys(
 		case id.Range != keyspace.GetRange(manifest):
 			return others.addObject(ctx, key, id, isData)
 		case id.Generation < manifest.Generation || format.ComparePositions(id.GetPosition(), fence) < 0:
-			return own.addObject(ctx, key, id, isData)
+			return own.addObject(key, id, isData)
 		}
 		return nil
 	})
@@ -132,23 +123,13 @@ func (c *collector) listKeys(
 	return err
 }
 
-// collectOrphans commits edit unless it is empty, and then deletes ancestorKeys, which are among its orphans.
-func (c *collector) collectOrphans(
-	ctx context.Context, manifest *format.Manifest, edit *formatpb.Edit, ancestorKeys []string,
-) error {
-	if len(edit.OrphanKeys) == 0 && edit.Fence == nil {
+// collectOrphans commits edit unless it has no orphans, and then deletes ancestorKeys, which are among them.
+func (c *collector) collectOrphans(ctx context.Context, edit *formatpb.Edit, ancestorKeys []string) error {
+	if len(edit.OrphanKeys) == 0 {
 		return nil
 	}
-	// Without its record, a manifest on the delete list waits for the window in its place.
-	tasks := sched.NewGroup(c.options.Runtime, 0)
-	tasks.Go(func() error { return c.archive.keepSuperseded(ctx, manifest, ancestorKeys) })
-	if err := errors.Join(c.partition.CommitEdit(ctx, edit), tasks.Wait()); err != nil {
+	if err := c.partition.CommitEdit(ctx, edit); err != nil {
 		return err
-	}
-	// No kept state needs an orphan, so it does not wait for the window, unless it can be the input of an
-	// inherited replacement.
-	if c.options.getHistoryWindow() > 0 && len(manifest.InheritedReplacements) == 0 {
-		return c.deleteKeys(ctx, edit.OrphanKeys)
 	}
 	// A split discards the delete list, so each one could make an ancestor's keys miss another collection.
 	return c.deleteKeys(ctx, ancestorKeys)
@@ -169,30 +150,18 @@ func (c *collector) findOwnOrphans(
 		return nil, err
 	}
 	defer fenced.Release()
-	// A manifest between the trees can have added a candidate that only the history has now. A later search decides.
-	if c.options.getHistoryWindow() > 0 && !hasSameFiles(candidates.current.Manifest(), fenced.Manifest()) {
-		return nil, nil
-	}
 	orphans := newReferenceFilter(fenced, candidates.batchSize)
 	for _, key := range candidates.keys {
 		id, isData, _ := format.ParseObjectKey(key)
-		if err := orphans.addObject(ctx, key, id, isData); err != nil {
+		if err := orphans.addObject(key, id, isData); err != nil {
 			return nil, err
 		}
 	}
-	err = orphans.finishBatch(ctx)
+	err = orphans.finishBatch()
 	return orphans.keys, err
 }
 
-// hasSameFiles reports whether no flush, merge or relocation lies between two manifests of one partition.
-func hasSameFiles(earlier, later *format.Manifest) bool {
-	isSameFile := func(a, b *formatpb.IndexFile) bool { return format.GetFileID(a) == format.GetFileID(b) }
-	return earlier.FlushedIndex == later.FlushedIndex &&
-		slices.EqualFunc(format.GetIndexFiles(earlier), format.GetIndexFiles(later), isSameFile)
-}
-
-// referenceFilter collects up to maxOrphanCount keys that a tree neither uses nor has on its delete list, and that no
-// kept state needs.
+// referenceFilter collects up to maxOrphanCount keys that a tree neither uses nor has on its delete list.
 type referenceFilter struct {
 	current     *tree.Tree
 	isIndexFile map[format.ObjectID]bool
@@ -201,13 +170,6 @@ type referenceFilter struct {
 	batch     tree.ObjectSet
 	batchSize int
 	keys      []string
-
-	// oldest is nil, or the partition's oldest manifest in kept. keepsAll is true if no key can be decided.
-	kept     *keptStates
-	oldest   *format.Manifest
-	keepsAll bool
-	// isIncomplete is true if keys were skipped that a search soon afterwards can decide.
-	isIncomplete bool
 }
 
 func newReferenceFilter(current *tree.Tree, batchSize int) *referenceFilter {
@@ -219,30 +181,9 @@ func newReferenceFilter(current *tree.Tree, batchSize int) *referenceFilter {
 	return f
 }
 
-func (f *referenceFilter) loadKeptState(ctx context.Context, kept *keptStates) error {
-	manifest := f.current.Manifest()
-	own, err := kept.loadWriter(ctx, keyspace.GetRange(manifest), []*format.Manifest{manifest})
-	f.kept, f.oldest, f.keepsAll = kept, own.oldest, own.isKept && own.oldest == nil
-	if f.oldest != nil {
-		for _, file := range format.GetIndexFiles(f.oldest) {
-			f.isIndexFile[format.GetFileID(file)] = true
-		}
-	}
-	return err
-}
-
-func isFenced(manifest *format.Manifest, id format.ObjectID) bool {
-	return id.Generation != manifest.Generation || format.ComparePositions(id.GetPosition(), manifest.Fence) < 0
-}
-
 func (f *referenceFilter) isFull() bool { return len(f.keys) == maxOrphanCount }
 
-func (f *referenceFilter) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
-	// Any kept manifest can have added and replaced an object after the fence of the oldest.
-	// The keys after the tree's own fence only show whether that must advance.
-	if (f.keepsAll || f.oldest != nil && !isFenced(f.oldest, id)) && isFenced(f.current.Manifest(), id) {
-		return nil
-	}
+func (f *referenceFilter) addObject(key string, id format.ObjectID, isData bool) error {
 	if !isData && !f.isIndexFile[id] {
 		f.addUnreferencedKey(key)
 	} else if isData && !f.isFull() {
@@ -251,7 +192,7 @@ func (f *referenceFilter) addObject(ctx context.Context, key string, id format.O
 	if f.batch.GetAddedCount() < f.batchSize {
 		return nil
 	}
-	return f.finishBatch(ctx)
+	return f.finishBatch()
 }
 
 func (f *referenceFilter) addUnreferencedKey(key string) {
@@ -260,22 +201,13 @@ func (f *referenceFilter) addUnreferencedKey(key string) {
 	}
 }
 
-func (f *referenceFilter) finishBatch(ctx context.Context) error {
+func (f *referenceFilter) finishBatch() error {
 	if f.batch.GetAddedCount() == 0 {
 		return nil
 	}
 	removeObject := func(_ int64, object format.Object) { f.batch.RemoveObject(object.ID) }
 	for index := range f.current.Manifest().Runs {
 		if err := f.current.OpenRun(index).VisitObjects(removeObject); err != nil {
-			return err
-		}
-	}
-	if f.oldest != nil {
-		manifest := f.current.Manifest()
-		isComplete, err := f.kept.removeKeptObjects(ctx, keyspace.GetRange(manifest), []*format.Manifest{manifest},
-			&f.batch)
-		if !isComplete {
-			f.batch, f.isIncomplete = tree.ObjectSet{}, true
 			return err
 		}
 	}
@@ -291,7 +223,7 @@ func (f *referenceFilter) listFencedKeys() []string {
 	manifest := f.current.Manifest()
 	return slices.DeleteFunc(slices.Clone(f.keys), func(key string) bool {
 		id, _, _ := format.ParseObjectKey(key)
-		return !isFenced(manifest, id)
+		return id.Generation == manifest.Generation && format.ComparePositions(id.GetPosition(), manifest.Fence) >= 0
 	})
 }
 

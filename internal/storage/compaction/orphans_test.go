@@ -145,27 +145,3 @@ func TestOwnOrphanIsListedAlthoughEachSearchFindsAncestorKeys(t *testing.T) {
 		})
 	})
 }
-
-// The search starts from a tree without a history, which lacks a finished flush. Before its fence is committed, a merge
-// replaces that flush, and a collection moves the keys from the delete list to the history.
-func TestSlowSearchKeepsObjectsThatEnterTheHistoryMeanwhile(t *testing.T) {
-	runHistoryTest(t, 1, 4*time.Hour, func(c *historyCluster) {
-		current, err := c.Partitions[0].AcquireTree(context.Background())
-		c.Check(err)
-		defer current.Release()
-		asOf, fenceCount := c.appendFlushes(1), 0
-		collector := NewMaintainer(c.getOptions(), editObserver{c.Partitions[0], func(edit *formatpb.Edit) {
-			if edit.Fence != nil {
-				fenceCount++
-				c.appendFlushes(60)
-				c.checkStateAsOf(asOf)
-			}
-		}}).collector
-		collector.needsSearch.Store(true)
-		c.Check(collector.searchOrphans(context.Background(), current))
-		if fenceCount != 1 {
-			c.Fatalf("the search committed %d fences, expected 1", fenceCount)
-		}
-		c.checkStateAsOf(asOf)
-	})
-}

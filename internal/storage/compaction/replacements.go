@@ -83,7 +83,7 @@ func selectNeededReplacements(current *tree.Tree, damaged []bucket.Replacement) 
 			return nil, err
 		}
 	}
-	sessions := tree.NewSessionIterator(current.GetRuns(), keyspace.GetSessionRange(current.Manifest()), "")
+	sessions := tree.NewSessionIterator(current.GetRuns(), keyspace.GetRange(current.Manifest()), "")
 	for len(idsByPosition) > 0 && sessions.Next() {
 		for _, extent := range sessions.Extents {
 			used := position{extent.RunIndex, extent.ObjectIndex}

@@ -91,7 +91,7 @@ type yearWorkload struct {
 	removalCount int
 	day          int
 	// requests holds, by session hash, what the next flush remembers of own commit IDs.
-	requests map[keyspace.RoutingHash]format.SessionRequests
+	requests map[keyspace.SessionHash]format.SessionRequests
 }
 
 // drawCount rounds mean at random.
@@ -122,13 +122,12 @@ func (w *yearWorkload) rememberCommit(id string) {
 	if !w.hasOwnCommitIDs {
 		return
 	}
-	session := format.SessionRequests{RoutingHash: keyspace.Plain.GetRoutingHash(id)}
-	nextIndex := w.Sessions[id].Head.NextIndex
+	session, nextIndex := format.SessionRequests{SessionHash: keyspace.HashSessionID(id)}, w.Sessions[id].Head.NextIndex
 	for range requestsPerCommit {
 		messages := format.IndexRange{First: nextIndex - 1, Next: nextIndex}
 		session.AddOlderRequest(format.Request{Digest: w.random.Uint64(), Messages: messages})
 	}
-	w.requests[session.RoutingHash] = session
+	w.requests[session.SessionHash] = session
 }
 
 func (w *yearWorkload) recordRemoval(id string) {
@@ -136,9 +135,9 @@ func (w *yearWorkload) recordRemoval(id string) {
 	if !w.hasOwnCommitIDs {
 		return
 	}
-	hash, head := keyspace.Plain.GetRoutingHash(id), w.Sessions[id].Head
+	hash, head := keyspace.HashSessionID(id), w.Sessions[id].Head
 	kept := format.IndexRange{First: head.FirstIndex, Next: head.NextIndex}
-	session := format.SessionRequests{RoutingHash: hash, Removal: format.Removal{Time: head.UpdateTime, Kept: kept}}
+	session := format.SessionRequests{SessionHash: hash, Removal: format.Removal{Time: head.UpdateTime, Kept: kept}}
 	for _, request := range w.requests[hash].Requests {
 		session.AddOlderRequest(request)
 	}
@@ -196,7 +195,7 @@ func runYear(c *testCluster, scenario yearScenario) (last yearRow) {
 	c.hasOldNodes, c.ForgetsSegments = scenario.isUnencrypted, true
 	c.runWithoutMaintainers(c.Restart)
 	w := &yearWorkload{testCluster: c, yearScenario: scenario, random: rand.New(rand.NewPCG(1, 2))}
-	w.requests, c.AdjustInput = map[keyspace.RoutingHash]format.SessionRequests{}, w.addRequests
+	w.requests, c.AdjustInput = map[keyspace.SessionHash]format.SessionRequests{}, w.addRequests
 	dayCount := cmp.Or(*yearDayCount, w.dayCount)
 	meter := newYearMeter(w, cmp.Or(*yearReportInterval, min(reportIntervalDays, w.dayCount/3)))
 	for day := 1; day <= dayCount; day++ {

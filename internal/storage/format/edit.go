@@ -42,9 +42,6 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	if edit.HistoryVersion > result.HistoryVersion {
 		StartHistory(result, edit.HistoryVersion)
 	}
-	result.HasRoutingKeys = result.HasRoutingKeys || edit.EnablesRoutingKeys
-	result.RoutingKeyVersion = max(result.RoutingKeyVersion, edit.RoutingKeyVersion)
-	result.RoutingKeyStep = max(result.RoutingKeyStep, edit.RoutingKeyStep)
 	result.ClockSamples = advanceClockSamples(manifest, edit)
 	expireDedupSections(result, edit.ExpiredDedupFiles, batch)
 	result.ExpiryWindow = cmp.Or(edit.ExpiryWindow, result.ExpiryWindow)

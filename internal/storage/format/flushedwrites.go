@@ -1,7 +1,6 @@
 package format
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -29,11 +28,10 @@ func StartHistory(manifest *Manifest, historyVersion uint64) {
 
 // recordFlushedWrites extends the previous history if flush has the writes that the survivor of a recovery had kept.
 func recordFlushedWrites(manifest *Manifest, flush *formatpb.FlushEdit) {
-	// A run that has only remembered requests has no time. The search for an earlier state needs ascending times.
-	manifest.LastCommitTime = cmp.Or(flush.LastCommitTime, manifest.LastCommitTime)
+	manifest.LastCommitTime = flush.LastCommitTime
 	if lastIndex := len(manifest.EarlierHistories) - 1; lastIndex >= 0 && flush.LastVersion < manifest.HistoryVersion {
 		previous := manifest.EarlierHistories[lastIndex].CloneVT()
-		previous.LastVersion, previous.LastCommitTime = flush.LastVersion, manifest.LastCommitTime
+		previous.LastVersion, previous.LastCommitTime = flush.LastVersion, flush.LastCommitTime
 		manifest.EarlierHistories = append(slices.Clone(manifest.EarlierHistories[:lastIndex]), previous)
 	}
 }

@@ -22,11 +22,7 @@ func NewManifest(generation, firstHash, lastHash uint64) *Manifest {
 // EncodeManifest returns the header, the protobuf encoding and a CRC-32C of both. It is deterministic.
 func EncodeManifest(manifest *Manifest) []byte {
 	size := HeaderSize + manifest.SizeVT()
-	version := GetRunsVersion(manifest.Runs...)
-	if manifest.HasRoutingKeys {
-		version = max(version, ExtensionsVersion) // A tool of release 0.4.0 would skip sessions silently.
-	}
-	data := appendHeader(make([]byte, 0, size+crc32.Size), manifestMagic, version)[:size]
+	data := appendHeader(make([]byte, 0, size+crc32.Size), manifestMagic, GetRunsVersion(manifest.Runs...))[:size]
 	_, _ = manifest.MarshalToSizedBufferVT(data[HeaderSize:]) // It fails only for field types that the schema lacks.
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
 }
@@ -122,11 +118,9 @@ func copyManifest(manifest *Manifest, logIndex uint64) *Manifest {
 		ExpiryWindow: manifest.ExpiryWindow, DedupLoss: manifest.DedupLoss,
 		DedupWatermarkGaps: manifest.DedupWatermarkGaps, ClockSamples: manifest.ClockSamples,
 		LastCommitTime: manifest.LastCommitTime, EarlierHistories: manifest.EarlierHistories,
-		HasRoutingKeys: manifest.HasRoutingKeys, RoutingKeyStep: manifest.RoutingKeyStep,
-		RoutingKeyVersion: manifest.RoutingKeyVersion,
-		Runs:              slices.Clone(manifest.Runs),
-		DedupSections:     slices.Clone(manifest.DedupSections),
-		DeleteList:        slices.Clone(manifest.DeleteList), InheritedReplacements: manifest.InheritedReplacements,
+		Runs:          slices.Clone(manifest.Runs),
+		DedupSections: slices.Clone(manifest.DedupSections),
+		DeleteList:    slices.Clone(manifest.DeleteList), InheritedReplacements: manifest.InheritedReplacements,
 	}
 }
 

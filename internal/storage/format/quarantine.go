@@ -37,16 +37,6 @@ func IsKeptInQuarantine(manifest *Manifest, key string) bool {
 	})
 }
 
-// IsReleasedKey reports whether key is a quarantined object of manifest that awaits its deletion.
-func IsReleasedKey(manifest *Manifest, key string) bool {
-	isReleased := func(object *formatpb.QuarantinedObject) bool {
-		return object.Key == key && object.State == formatpb.QuarantinedObject_RELEASED
-	}
-	return slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool {
-		return slices.ContainsFunc(run.QuarantinedObjects, isReleased)
-	})
-}
-
 // IsOwnKey reports whether the partition of manifest wrote the object key. Others may need the rest.
 func IsOwnKey(manifest *Manifest, key string) bool {
 	id, _, ok := ParseObjectKey(key)

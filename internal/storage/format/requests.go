@@ -14,9 +14,9 @@ import (
 const ReplayWindow = 30 * 24 * time.Hour
 
 const (
-	// SessionKeySize is the size of a key in a removal table: the routing hash.
+	// SessionKeySize is the size of a key in a removal table: the session hash.
 	SessionKeySize = 8
-	// RequestKeySize is the size of a key in a request table: the routing hash and the value's last digest.
+	// RequestKeySize is the size of a key in a request table: the session hash and the value's last digest.
 	RequestKeySize = 16
 	// removalTimeUnit is the resolution of a stored removal time, which is rounded up.
 	removalTimeUnit = int64(time.Hour / time.Microsecond)
@@ -66,7 +66,7 @@ type Removal struct {
 
 // SessionRequests is what one run remembers of one session. It is built from the newest change to the oldest.
 type SessionRequests struct {
-	RoutingHash keyspace.RoutingHash
+	SessionHash keyspace.SessionHash
 	Requests    []Request
 	// Removal applies to the requests in older runs.
 	Removal Removal
@@ -96,17 +96,17 @@ func GetHashTables(run *formatpb.Run) []*formatpb.IndexTable {
 }
 
 // AppendSessionKey appends a session's key in a removal table, which is the prefix of its request keys.
-func AppendSessionKey(destination []byte, routingHash keyspace.RoutingHash) []byte {
-	return routingHash.AppendKey(destination)
+func AppendSessionKey(destination []byte, sessionHash keyspace.SessionHash) []byte {
+	return sessionHash.AppendKey(destination)
 }
 
 // AppendRequestKey appends the key of the value in a request table that ends with digest.
-func AppendRequestKey(destination []byte, routingHash keyspace.RoutingHash, digest uint64) []byte {
-	return binary.BigEndian.AppendUint64(AppendSessionKey(destination, routingHash), digest)
+func AppendRequestKey(destination []byte, sessionHash keyspace.SessionHash, digest uint64) []byte {
+	return binary.BigEndian.AppendUint64(AppendSessionKey(destination, sessionHash), digest)
 }
 
-// DecodeRoutingHash returns the routing hash in a key of a request or removal table.
-func DecodeRoutingHash(key []byte) (keyspace.RoutingHash, error) {
+// DecodeSessionHash returns the session hash in a key of a request or removal table.
+func DecodeSessionHash(key []byte) (keyspace.SessionHash, error) {
 	if len(key) != SessionKeySize && len(key) != RequestKeySize {
 		return 0, newCorruptionError("key has %d bytes, expected %d or %d", len(key), SessionKeySize, RequestKeySize)
 	}

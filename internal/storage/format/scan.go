@@ -17,7 +17,8 @@ func ScanSessionHeads(reader ContentReader, file *formatpb.IndexFile, visit func
 	scanner := &fieldScanner{reader: reader, offset: HeaderSize, fileSize: file.Size}
 	var key, value []byte
 	for scanner.readField(&key) && scanner.readField(&value) {
-		if len(key) == 0 || !utf8.Valid(key) || !keyspace.GetRange(file).MayContainID(string(key)) {
+		if len(key) == 0 || !utf8.Valid(key) ||
+			!keyspace.GetRange(file).ContainsSession(keyspace.HashSessionIDBytes(key)) {
 			continue
 		}
 		if head, _, err := DecodeSessionEntry(value, math.MaxInt64, nil); err == nil {

@@ -72,7 +72,7 @@ func VerifyHashTables(reader ContentReader, run *formatpb.Run) error {
 			if err != nil {
 				return 0, err
 			}
-			sessionHash, err := DecodeRoutingHash(key)
+			sessionHash, err := DecodeSessionHash(key)
 			return uint64(sessionHash), err
 		}); err != nil {
 			return fmt.Errorf("index file %s: %w", GetFileID(run.File).GetIndexKey(0), err)

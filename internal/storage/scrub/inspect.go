@@ -57,8 +57,8 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	manifest, startedAt := current.Manifest(), s.options.Runtime.Elapsed()
 	state := s.getState(manifest)
 	previous := state.findings.Load()
-	s.hashRange = keyspace.GetSessionRange(manifest)
-	if previous.hashRange == s.hashRange.Range {
+	s.hashRange = keyspace.GetRange(manifest)
+	if previous.hashRange == s.hashRange {
 		s.findings.CompareAndSwap(nil, previous)
 	}
 	if startedAt < s.earliestInspectionAt {
@@ -110,7 +110,7 @@ func (s *Scrubber) checkSuspectSessions(ctx context.Context, current *tree.Tree)
 	}
 	search := s.newSuspectSearch(current, s.inspectionStore)
 	for _, sessionID := range sessionIDs {
-		session := tree.NewSessionIterator(search.runs, keyspace.GetSessionRange(current.Manifest()), sessionID)
+		session := tree.NewSessionIterator(search.runs, keyspace.GetRange(current.Manifest()), sessionID)
 		if session.Next() && session.ID == sessionID {
 			session.Err = search.addSession(ctx, session)
 		}
@@ -231,8 +231,7 @@ func (i *inspection) checkRuns(
 	ctx context.Context, start, end int, record func(sessionID string, object *inspectedObject, isIntact bool),
 ) error {
 	loader := tree.NewLoader(i.options.Runtime, i.inspectionStore, 0)
-	sessions := tree.NewSessionIterator(i.current.GetRuns()[start:end],
-		keyspace.GetSessionRange(i.current.Manifest()), "")
+	sessions := tree.NewSessionIterator(i.current.GetRuns()[start:end], keyspace.GetRange(i.current.Manifest()), "")
 	for ctx.Err() == nil && sessions.Next() {
 		sessionID := sessions.ID
 		for _, extent := range sessions.Extents {

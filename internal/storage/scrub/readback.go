@@ -150,8 +150,7 @@ func (s *Scrubber) readNewExtents(
 	// pacing.ScanRate is below the rate at which a busy node writes.
 	search := s.newSuspectSearch(current, s.inspectionStore)
 	search.runs = search.runs[runIndex : runIndex+1]
-	sessions := tree.NewSessionIterator(search.runs, keyspace.GetSessionRange(current.Manifest()),
-		r.afterSessionID+"\x00")
+	sessions := tree.NewSessionIterator(search.runs, keyspace.GetRange(current.Manifest()), r.afterSessionID+"\x00")
 	isOld := func(extent tree.RunExtent) bool { return !r.isNewRow[extent.ObjectIndex] }
 	for count := 1; !hasMore && sessions.Next(); count++ {
 		r.afterSessionID, sessions.Extents = sessions.ID, slices.DeleteFunc(sessions.Extents, isOld)

@@ -27,9 +27,6 @@ const (
 	// The pause after a pass is pauseFactor times the time that its bytes take at pacing.ScanRate.
 	pauseFactor = 100
 	maxPause    = 7 * 24 * time.Hour
-	// A pass makes a call for each small flush, so the pause is also at least objectPause per object, up to
-	// readBackInterval.
-	objectPause = time.Minute
 	// A step holds a tree, so it ends after the session or index part that reaches one of these limits.
 	stepSize         = 16 << 20
 	stepObjectCount  = 256
@@ -39,8 +36,6 @@ const (
 // scanPosition says when and where the scan of a partition continues.
 type scanPosition struct {
 	nextListingAt, nextPassAt time.Duration
-	// pausedAt is the end of the last complete pass, or 0 once the next one has started.
-	pausedAt time.Duration
 	// A pass checks the manifest, then the index parts by key, and then the sessions by ID.
 	afterIndexKey  string
 	isIndexChecked bool
@@ -87,10 +82,7 @@ func (s *Scrubber) Scan(ctx context.Context, current *tree.Tree) (err error) {
 		err = s.readNewObjects(ctx, current, &position.readBack)
 	case now < position.nextPassAt:
 		return nil
-	case position.pausedAt != 0 && now < position.pausedAt+s.getPauseForObjects(current.Manifest()):
-		position.nextPassAt = now + min(objectPause, s.getListingInterval())
 	case !position.isIndexChecked:
-		position.pausedAt = 0
 		err = s.checkIndexParts(ctx, current.Manifest(), &position)
 	default:
 		err = s.checkSessions(ctx, current, &position)
@@ -117,14 +109,6 @@ func (s *Scrubber) newPosition(manifest *format.Manifest) *scanPosition {
 
 func (s *Scrubber) getListingInterval() time.Duration {
 	return min(listingInterval, s.schedule.BatchStage)
-}
-
-func (s *Scrubber) getPauseForObjects(manifest *format.Manifest) time.Duration {
-	objectCount := int64(len(format.GetIndexFiles(manifest)))
-	for _, run := range manifest.Runs {
-		objectCount += run.ObjectCount
-	}
-	return min(objectPause*time.Duration(min(objectCount, listingObjectCount)), readBackInterval, s.schedule.BatchStage)
 }
 
 // checkListing finds missing and truncated objects with one call for each thousand.
@@ -204,7 +188,7 @@ func (s *Scrubber) checkSessions(ctx context.Context, current *tree.Tree, positi
 	defer cancel()
 	manifest, runs := current.Manifest(), current.GetRuns()
 	search := s.newSuspectSearch(current, s.scanStore)
-	sessions := tree.NewSessionIterator(runs, keyspace.GetSessionRange(manifest), position.afterSessionID+"\x00")
+	sessions := tree.NewSessionIterator(runs, keyspace.GetRange(manifest), position.afterSessionID+"\x00")
 	for count := 1; sessions.Next(); count++ {
 		position.afterSessionID = sessions.ID
 		if position.skipCount > 0 {
@@ -229,8 +213,7 @@ func (s *Scrubber) checkSessions(ctx context.Context, current *tree.Tree, positi
 		s.passes.Inc()
 		passDuration := time.Duration(format.GetStoredBytes(manifest)/pacing.ScanRate) * time.Second
 		pause := max(s.getListingInterval(), min(pauseFactor*passDuration, maxPause))
-		next.pausedAt = s.options.Runtime.Elapsed()
-		next.nextPassAt = next.pausedAt + pause
+		next.nextPassAt = s.options.Runtime.Elapsed() + pause
 	}
 	*position = next
 	return nil

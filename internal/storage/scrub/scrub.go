@@ -123,7 +123,7 @@ type Scrubber struct {
 	// The fields below belong to the task of Inspect. A new suspect waits for earliestInspectionAt, and
 	// known damage also for nextInspectionAt.
 	earliestInspectionAt, nextInspectionAt time.Duration
-	hashRange                              keyspace.SessionRange
+	hashRange                              keyspace.Range
 	// hasRepaired holds the data objects whose repair no inspection has checked yet.
 	hasRepaired map[format.ObjectID]bool
 	// repairError says why the last inspection could not repair an index file.

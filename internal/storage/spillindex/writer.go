@@ -118,7 +118,7 @@ func (w *Writer) AddDedupRecord(record format.DedupRecord) {
 // AddMissingSession adds the session of a delete that has the caller's own commit ID and found nothing. The
 // hashes must ascend.
 func (w *Writer) AddMissingSession(hash keyspace.SessionHash) {
-	w.key = hash.AppendKey(w.key[:0])
+	w.key = format.AppendSessionKey(w.key[:0], hash)
 	w.addHashedEntry(w.missingSessions, w.key, nil)
 }
 

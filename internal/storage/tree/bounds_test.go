@@ -75,7 +75,7 @@ func TestResponseWithIndexPagesIsBounded(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		flushSessions(c, 3000, strings.Repeat("-", 1000))
 		file := c.Partitions[0].GetManifest().Runs[0].File
-		pages, err := c.Trees.ReadIndexPages(file, 0, false)
+		pages, err := c.Trees.ReadIndexPages(file, 0)
 		if err != nil || cap(pages) != 256<<10 || file.Size < 10*256<<10 {
 			t.Errorf("a response has %d of %d bytes, error %v; expected 256 KiB", cap(pages), file.Size, err)
 		}

@@ -14,7 +14,7 @@ func (t *Tree) ScanChangedHeads(prefix string, minVersion uint64, visit func(str
 	if minVersion > 0 {
 		runs = runs[format.CountRunsUpTo(t.manifest.Runs, minVersion-1):]
 	}
-	sessions := NewSessionIterator(runs, keyspace.GetSessionRange(t.manifest), prefix)
+	sessions := NewSessionIterator(runs, keyspace.GetRange(t.manifest), prefix)
 	sessions.skipsExtents = true
 	for sessions.Next() && strings.HasPrefix(sessions.ID, prefix) {
 		visit(sessions.ID, sessions.Head)

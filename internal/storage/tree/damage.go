@@ -61,12 +61,16 @@ func (l *suspectList) hasSuspect(isSelected func(string) bool) bool {
 }
 
 // HasSuspects reports whether a tree of hashRange may have suspect sessions or index keys.
-func (s *IndexStore) HasSuspects(hashRange keyspace.SessionRange) bool {
+func (s *IndexStore) HasSuspects(hashRange keyspace.Range) bool {
 	isKeyInRange := func(key string) bool {
 		id, _, _ := format.ParseObjectKey(key)
-		return id.Range.OverlapsRange(hashRange.Range)
+		return id.Range.OverlapsRange(hashRange)
 	}
-	return s.suspectSessions.hasSuspect(hashRange.ContainsID) || s.suspectIndexKeys.hasSuspect(isKeyInRange)
+	return s.suspectSessions.hasSuspect(selectSessions(hashRange)) || s.suspectIndexKeys.hasSuspect(isKeyInRange)
+}
+
+func selectSessions(hashRange keyspace.Range) func(sessionID string) bool {
+	return func(sessionID string) bool { return hashRange.ContainsSession(keyspace.HashSessionID(sessionID)) }
 }
 
 // ReportSuspectSession asks the scrubber to check a session that a read found damaged.
@@ -77,7 +81,7 @@ func (s *IndexStore) ReportSuspectIndexKey(key string) { s.suspectIndexKeys.addS
 
 // TakeSuspectSessions removes and returns the reported sessions in the tree's range.
 func (t *Tree) TakeSuspectSessions() []string {
-	return t.store.suspectSessions.takeSuspects(keyspace.GetSessionRange(t.manifest).ContainsID)
+	return t.store.suspectSessions.takeSuspects(selectSessions(keyspace.GetRange(t.manifest)))
 }
 
 // TakeSuspectIndexKeys removes and returns the parts of the tree's index files that a replica could

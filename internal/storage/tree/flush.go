@@ -16,9 +16,6 @@ import (
 // compactions may upload together. The rest of 300 is for index merges without credit.
 const uploadBudgetPercent = 290
 
-// SmallFlushSize is the size below which a flush costs more in store calls than in bytes.
-const SmallFlushSize = 1 << 20
-
 // SessionChange is a session's new head and the commits that it gained since the previous run.
 type SessionChange struct {
 	ID   string
@@ -29,13 +26,9 @@ type SessionChange struct {
 
 // FlushInput is the content of one run.
 type FlushInput struct {
-	// Scheme is that of the partition's manifest.
-	Scheme                    keyspace.Scheme
 	FlushedIndex, LastVersion uint64
 	// Sessions has the changes of all versions in (PreviousVersion, LastVersion].
 	PreviousVersion uint64
-	// PreviousFlushedIndex, unless nil, tells a restore which flush this one follows although versions were skipped.
-	PreviousFlushedIndex *uint64
 	// Sessions is sorted by ID. A change is valid only while it is yielded.
 	Sessions iter.Seq[SessionChange]
 	// HasMetadata and HasExtensions must be true if the head of any change has that field.
@@ -96,9 +89,7 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 	edit := job.newEdit()
 	flush := &formatpb.FlushEdit{FlushedIndex: input.FlushedIndex, LastVersion: input.LastVersion, Run: w.finishRun()}
 	edit.Flush, edit.OldestCommitTime = flush, input.OldestCommitTime
-	flush.LastCommitTime, flush.PreviousFlushedIndex = lastCommitTime, input.PreviousFlushedIndex
-	// The trailer keeps the scheme for a restore that has lost every manifest.
-	edit.EnablesRoutingKeys = input.Scheme == keyspace.Keyed
+	flush.LastCommitTime = lastCommitTime
 	sharesFile := input.needsDedupSection() && !input.HasOwnDedupFile
 	if sharesFile {
 		flush.DedupSection = w.writeDedupSection(&input)

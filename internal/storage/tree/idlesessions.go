@@ -14,7 +14,7 @@ func (t *Tree) ScanIdleSessions(
 	cutoff int64, afterID string, visit func(sessionID string, head format.Head, isIdle bool) bool,
 ) error {
 	runs := slices.DeleteFunc(t.GetRuns(), func(reader RunReader) bool { return reader.Run.OldestUpdateTime >= cutoff })
-	sessions := NewSessionIterator(runs, keyspace.GetSessionRange(t.manifest), afterID+"\x00")
+	sessions := NewSessionIterator(runs, keyspace.GetRange(t.manifest), afterID+"\x00")
 	sessions.skipsExtents = true
 	isIdle := func(head format.Head) bool { return !head.IsDeleted && head.UpdateTime < cutoff }
 	for sessions.Next() {
@@ -32,7 +32,7 @@ func (t *Tree) ScanIdleSessions(
 
 // ScanRunHeads visits the heads that one run has in the tree's range. Newer runs may have replaced them.
 func (t *Tree) ScanRunHeads(runIndex int, visit func(sessionID string, head format.Head)) error {
-	sessions := NewSessionIterator([]RunReader{t.OpenRun(runIndex)}, keyspace.GetSessionRange(t.manifest), "")
+	sessions := NewSessionIterator([]RunReader{t.OpenRun(runIndex)}, keyspace.GetRange(t.manifest), "")
 	sessions.skipsExtents = true
 	for sessions.Next() {
 		visit(sessions.ID, sessions.Head)

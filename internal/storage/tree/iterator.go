@@ -77,7 +77,7 @@ func (r *extentResolver) finish() []RunExtent {
 // SessionIterator merges consecutive runs, oldest first, into one sequence of sessions sorted by ID.
 type SessionIterator struct {
 	runs      []RunReader
-	hashRange keyspace.SessionRange
+	hashRange keyspace.Range
 	// cursors has nil for each run that is exhausted.
 	cursors      []*format.Cursor
 	resolver     extentResolver
@@ -95,7 +95,7 @@ type SessionIterator struct {
 }
 
 // NewSessionIterator returns an iterator over the sessions in hashRange from firstID on.
-func NewSessionIterator(runs []RunReader, hashRange keyspace.SessionRange, firstID string) *SessionIterator {
+func NewSessionIterator(runs []RunReader, hashRange keyspace.Range, firstID string) *SessionIterator {
 	s := &SessionIterator{runs: runs, hashRange: hashRange, cursors: make([]*format.Cursor, len(runs))}
 	for index, reader := range runs {
 		s.cursors[index] = &format.Cursor{}
@@ -106,9 +106,6 @@ func NewSessionIterator(runs []RunReader, hashRange keyspace.SessionRange, first
 }
 
 func (s *SessionIterator) checkCursor(index int, isValid bool) {
-	for isValid && s.runs[index].hidesEntry(s.cursors[index].Value) {
-		isValid = s.cursors[index].Next()
-	}
 	if !isValid {
 		if s.Err == nil {
 			s.Err = s.cursors[index].Err
@@ -132,7 +129,7 @@ func (s *SessionIterator) Next() bool {
 		s.ID, s.Hash = string(newest.Key), keyspace.HashSessionIDBytes(newest.Key)
 		s.Head, s.Err = format.DecodeHead(newest.Value)
 		// The inherited entries of the other half's sessions have gaps once a merge has dropped some.
-		isNeeded := s.hashRange.ContainsSession(s.ID, s.Hash) && s.applyNewerRuns()
+		isNeeded := s.hashRange.ContainsSession(s.Hash) && s.applyNewerRuns()
 		s.consumeEntries(isNeeded && !s.skipsExtents)
 		if isNeeded {
 			return s.Err == nil

@@ -117,7 +117,7 @@ type merger struct {
 
 // MergeRuns uploads one run that replaces the input runs, and returns the edit that installs it.
 func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
-	store := recentFlushStore{DetectUnreadableObjects(s.options.Store, input.Manifest), s.options.Cache}
+	store := DetectUnreadableObjects(s.options.Store, input.Manifest)
 	m := &merger{MergeInput: input, loader: NewBackgroundLoader(s.options.Runtime, store, 1)}
 	m.damaged = map[format.ObjectID]*damagedObject{}
 	m.damageLimit = input.getDamageLimit()
@@ -146,8 +146,8 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 	m.writer = s.newRunWriter(ctx, job, options)
 	defer m.writer.close()
 	m.writer.bypassesMemoryCache = m.writer.store.options.DiskCache.IsEnabled()
-	sessions := NewSessionIterator(input.Runs, keyspace.GetSessionRange(input.Manifest), "")
-	sessions.newer = NewSessionIterator(input.NewerRuns, keyspace.GetSessionRange(input.Manifest), "")
+	sessions := NewSessionIterator(input.Runs, keyspace.GetRange(input.Manifest), "")
+	sessions.newer = NewSessionIterator(input.NewerRuns, keyspace.GetRange(input.Manifest), "")
 	for sessions.Next() {
 		if sessions.Head.IsDeleted && m.completesRemovals() {
 			m.droppedDeleteVersion = max(m.droppedDeleteVersion, sessions.Head.Version)

@@ -69,7 +69,7 @@ func TestRebuildDuringOutageWaitsForTheStoreOnce(t *testing.T) {
 			Logger: slog.New(slog.DiscardHandler), Layout: c.Layout, ReadFromPeers: func(
 				_ context.Context, file *formatpb.IndexFile, offset int64,
 			) ([]byte, error) {
-				return c.Trees.ReadIndexPages(file, offset, false)
+				return c.Trees.ReadIndexPages(file, offset)
 			},
 		})
 		c.Check(err)

@@ -6,16 +6,11 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // peerChunkSize is the size of the pieces in which replicas exchange an index file.
 const peerChunkSize = 64 * format.PageSize
-
-// maxNewFileSize bounds the files that followers routinely get from the leader, whose connection also carries commits.
-const maxNewFileSize = 8 * format.PageSize
 
 // PeerReadFunc returns the result of IndexStore.ReadIndexPages on another replica.
 type PeerReadFunc func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error)
@@ -47,29 +42,9 @@ type partSource struct {
 	mayAvoidStore bool
 }
 
-// fetchNewFile returns the only part of a small file from another replica, or nil. The leader has just written it,
-// and a store call for each follower would cost more than its bytes.
-func (p *partSource) fetchNewFile(ctx context.Context) (part []byte) {
-	options := &p.store.options
-	if options.ReadNewFileFromPeers == nil || p.mayAvoidStore || format.GetFileStoredSize(p.file) > maxNewFileSize {
-		return nil
-	}
-	err := sched.RunWithTimeout(ctx, options.Runtime, timeouts.PeerDownload, func(ctx context.Context) (err error) {
-		part, err = assemblePart(ctx, options.ReadNewFileFromPeers, p.file, 0)
-		return err
-	})
-	if err != nil {
-		return nil
-	}
-	return part
-}
-
 // fetchPart returns one verified part from the bucket or, if it is damaged there, from other replicas.
 func (p *partSource) fetchPart(ctx context.Context, partIndex int) ([]byte, error) {
 	s, readFromPeers := p.store, p.store.options.ReadFromPeers
-	if part := p.fetchNewFile(ctx); part != nil {
-		return part, nil
-	}
 	if p.mayAvoidStore && s.isStoreFailing.Load() {
 		if part, err := assemblePart(ctx, readFromPeers, p.file, partIndex); err == nil {
 			return part, nil
@@ -119,11 +94,11 @@ func assemblePart(ctx context.Context, read PeerReadFunc, file *formatpb.IndexFi
 	return part, format.VerifyPages(format.GetFileID(file), start/format.PageSize, part)
 }
 
-// ReadIndexPages returns verified stored pages of a local index file, from offset, for another replica. Unless
-// isRoutine is true, that one could not download them.
-func (s *IndexStore) ReadIndexPages(file *formatpb.IndexFile, offset int64, isRoutine bool) ([]byte, error) {
+// ReadIndexPages returns verified stored pages of a local index file, from offset, for a replica
+// that could not download them.
+func (s *IndexStore) ReadIndexPages(file *formatpb.IndexFile, offset int64) ([]byte, error) {
 	pages, err := s.readLocalChunk(file, offset)
-	if err == nil && !isRoutine {
+	if err == nil {
 		s.suspectIndexKeys.addSuspect(format.GetFileID(file).GetIndexKey(int(offset / format.PartSize)))
 	}
 	return pages, err

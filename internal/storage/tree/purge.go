@@ -63,16 +63,14 @@ func (r RunReader) openProbeCursor(table *formatpb.IndexTable) (*format.Cursor, 
 }
 
 // NeedsPurge reports whether a merge of older alone, with newer as its NewerRuns, would remove anything.
-func NeedsPurge(older RunReader, newer []RunReader, hashRange keyspace.SessionRange, pace PaceFunc) (bool, error) {
+func NeedsPurge(older RunReader, newer []RunReader, hashRange keyspace.Range, pace PaceFunc) (bool, error) {
 	if isOutdated, err := hasOutdatedEntry(older, newer, hashRange, pace); isOutdated || err != nil {
 		return isOutdated, err
 	}
 	return lacksRemoval(older, newer, hashRange, pace)
 }
 
-func hasOutdatedEntry(
-	older RunReader, newer []RunReader, hashRange keyspace.SessionRange, pace PaceFunc,
-) (bool, error) {
+func hasOutdatedEntry(older RunReader, newer []RunReader, hashRange keyspace.Range, pace PaceFunc) (bool, error) {
 	entries, err := older.openProbeCursor(older.Run.Sessions)
 	sessions := NewSessionIterator(newer, hashRange, "")
 	for err == nil && sessions.Next() {
@@ -89,7 +87,7 @@ func hasOutdatedEntry(
 
 // lacksRemoval reports whether older has requests of a session of which only newer records a removal.
 // That record is what makes a lookup of the requests happen, so it must outlive the one in newer.
-func lacksRemoval(older RunReader, newer []RunReader, hashRange keyspace.SessionRange, pace PaceFunc) (bool, error) {
+func lacksRemoval(older RunReader, newer []RunReader, hashRange keyspace.Range, pace PaceFunc) (bool, error) {
 	if older.Run.Requests == nil {
 		return false, nil
 	}
@@ -101,8 +99,8 @@ func lacksRemoval(older RunReader, newer []RunReader, hashRange keyspace.Session
 	removals.Reset(older.Content, older.Run.File, older.Run.Removals)
 	cursors, err := openRemovalCursors(newer, hashRange.First)
 	for _, removal := range cursors {
-		for err == nil && !removal.isExhausted && uint64(removal.routingHash) <= hashRange.Last {
-			key, hash := removal.cursor.Key, removal.routingHash
+		for err == nil && !removal.isExhausted && uint64(removal.sessionHash) <= hashRange.Last {
+			key, hash := removal.cursor.Key, removal.sessionHash
 			hasRequests := requests.TestFilter(uint64(hash)) && requests.Seek(key) && bytes.HasPrefix(requests.Key, key)
 			if hasRequests && (older.Run.Removals == nil || !removals.Seek(key) || !bytes.Equal(removals.Key, key)) {
 				return true, removals.Err

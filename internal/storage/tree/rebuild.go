@@ -75,7 +75,7 @@ func RebuildObjects(ctx context.Context, runtime sched.Runtime, store objstore.S
 	if err != nil {
 		return err
 	}
-	sessions := NewSessionIterator([]RunReader{input.Output}, keyspace.AllSessions, "")
+	sessions := NewSessionIterator([]RunReader{input.Output}, keyspace.AllHashes, "")
 	for sessions.Next() {
 		if err := r.queueSession(ctx, sessions); err != nil {
 			return err

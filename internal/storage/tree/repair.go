@@ -74,7 +74,7 @@ func RepairRuns(ctx context.Context, store objstore.Store, input RepairInput) (R
 			r.result.UnreadableEntryCount += reader.Run.Sessions.EntryCount
 		}
 	}
-	r.sessions = NewSalvageIterator(input.Runs, keyspace.GetSessionRange(input.Manifest), "")
+	r.sessions = NewSalvageIterator(input.Runs, keyspace.GetRange(input.Manifest), "")
 	for r.sessions.findLowestID() {
 		if err := r.repairSession(); err != nil {
 			return RepairResult{}, err
@@ -122,7 +122,7 @@ func (r *repairer) repairSession() error {
 			r.result.UnreadableEntryCount--
 		}
 		switch {
-		case !r.sessions.hashRange.ContainsSession(id, hash):
+		case !r.sessions.hashRange.ContainsSession(hash):
 		case hasEntry:
 			if err := r.addReadableEntry(&session, cursor, writer); err != nil {
 				return err

@@ -91,7 +91,7 @@ func (w *repairWriter) copyHashTable(table *formatpb.IndexTable) (*formatpb.Inde
 	}
 	output, cursor := format.NewTableWriter(w.file, 0), newSalvageCursor(w.source, table, nil)
 	for ; cursor.isValid; cursor.skipGap(cursor.Next()) {
-		hash, err := format.DecodeRoutingHash(cursor.Key)
+		hash, err := format.DecodeSessionHash(cursor.Key)
 		if err != nil {
 			return nil, err
 		}

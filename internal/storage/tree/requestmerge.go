@@ -14,7 +14,7 @@ import (
 type hashCursor struct {
 	cursor      format.Cursor
 	addValue    func(session *format.SessionRequests, value []byte) error
-	routingHash keyspace.RoutingHash
+	sessionHash keyspace.SessionHash
 	isExhausted bool
 }
 
@@ -34,12 +34,12 @@ func (c *hashCursor) recordMove(isValid bool) (err error) {
 	if c.isExhausted {
 		return c.cursor.Err
 	}
-	c.routingHash, err = format.DecodeRoutingHash(c.cursor.Key)
+	c.sessionHash, err = format.DecodeSessionHash(c.cursor.Key)
 	return err
 }
 
 func (c *hashCursor) consumeSession(session *format.SessionRequests) error {
-	for !c.isExhausted && c.routingHash == session.RoutingHash {
+	for !c.isExhausted && c.sessionHash == session.SessionHash {
 		if err := c.addValue(session, c.cursor.Value); err != nil {
 			return err
 		}
@@ -75,7 +75,7 @@ func (m *merger) mergeRequests() error {
 	}
 	cursors, err := openHashCursors(m.Runs, m.Manifest.FirstHash)
 	cursors = append(newerCursors, cursors...)
-	isFinished := func(c *hashCursor) bool { return c.isExhausted || uint64(c.routingHash) > m.Manifest.LastHash }
+	isFinished := func(c *hashCursor) bool { return c.isExhausted || uint64(c.sessionHash) > m.Manifest.LastHash }
 	var session format.SessionRequests
 	for err == nil {
 		cursors = slices.DeleteFunc(cursors, isFinished)
@@ -83,9 +83,9 @@ func (m *merger) mergeRequests() error {
 			break
 		}
 		lowest := slices.MinFunc(cursors, func(a, b *hashCursor) int {
-			return cmp.Compare(a.routingHash, b.routingHash)
+			return cmp.Compare(a.sessionHash, b.sessionHash)
 		})
-		session = format.SessionRequests{RoutingHash: lowest.routingHash, Requests: session.Requests[:0]}
+		session = format.SessionRequests{SessionHash: lowest.sessionHash, Requests: session.Requests[:0]}
 		err = m.mergeSessionRequests(cursors, &session)
 	}
 	return err

@@ -10,12 +10,12 @@ import (
 
 // HasRequest reports whether a run remembers the request with digest. It reads only local files. It may omit a request
 // whose record FindDedup returns.
-func (t *Tree) HasRequest(routingHash keyspace.RoutingHash, digest uint64) (isFound bool, err error) {
+func (t *Tree) HasRequest(sessionHash keyspace.SessionHash, digest uint64) (isFound bool, err error) {
 	l := acquireLookup()
 	defer lookupPool.Put(l)
-	l.key = format.AppendRequestKey(l.key[:0], routingHash, digest)
+	l.key = format.AppendRequestKey(l.key[:0], sessionHash, digest)
 	cursor, sessionKey := &l.cursor, l.key[:format.SessionKeySize]
-	sessionProbe, digestProbe := format.NewFilterProbe(uint64(routingHash)), format.NewFilterProbe(digest)
+	sessionProbe, digestProbe := format.NewFilterProbe(uint64(sessionHash)), format.NewFilterProbe(digest)
 	// The digest excludes more runs than the session, which is in most recent ones.
 	l.addCandidates(t.digestFilters, &digestProbe)
 	l.addCandidates(t.requestFilters, &sessionProbe)

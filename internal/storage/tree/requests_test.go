@@ -43,17 +43,17 @@ func mergeRequests(c *treetest.Cluster, start, end int, now int64) {
 	c.Check(c.Partitions[0].CommitEdit(context.Background(), edit))
 }
 
-func findRequest(c *treetest.Cluster, routingHash, digest uint64) bool {
+func findRequest(c *treetest.Cluster, sessionHash, digest uint64) bool {
 	current := acquireTree(c)
 	defer current.Release()
-	hasRequest, err := current.HasRequest(keyspace.RoutingHash(routingHash), digest)
+	hasRequest, err := current.HasRequest(keyspace.SessionHash(sessionHash), digest)
 	c.Check(err)
 	return hasRequest
 }
 
 func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 	type modelRequest struct {
-		routingHash, digest, index uint64
+		sessionHash, digest, index uint64
 		removalTime                int64
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -64,21 +64,21 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 			for range 15 {
 				now += rapid.SampledFrom([]int64{0, 1, 15, 30}).Draw(t, "days") * day
 				session := format.SessionRequests{
-					RoutingHash: keyspace.RoutingHash(rapid.Uint64Range(0, 2).Draw(t, "session")),
+					SessionHash: keyspace.SessionHash(rapid.Uint64Range(0, 2).Draw(t, "session")),
 				}
 				if rapid.Bool().Draw(t, "removes") {
 					kept := format.IndexRange{First: rapid.Uint64Range(0, 4).Draw(t, "first")}
 					kept.Next = rapid.Uint64Range(0, 8).Draw(t, "next")
 					session.Removal = format.Removal{Time: now, Kept: kept}
 					for _, r := range model {
-						if r.routingHash == uint64(session.RoutingHash) && r.removalTime == 0 &&
+						if r.sessionHash == uint64(session.SessionHash) && r.removalTime == 0 &&
 							(r.index < kept.First || r.index >= kept.Next) {
 							r.removalTime = now
 						}
 					}
 				}
 				for offset := range rapid.SampledFrom([]uint64{0, 1, 8, 70}).Draw(t, "request count") {
-					r := &modelRequest{uint64(session.RoutingHash), uint64(len(model)) * 0x9e3779b97f4a7c15,
+					r := &modelRequest{uint64(session.SessionHash), uint64(len(model)) * 0x9e3779b97f4a7c15,
 						offset % 8, 0}
 					model = append(model, r)
 					messages := format.IndexRange{First: r.index, Next: r.index + 1}
@@ -90,12 +90,12 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 					mergeRequests(c, start, rapid.IntRange(start+1, runCount).Draw(t, "end"), now)
 				}
 				for _, r := range model {
-					hasRequest := findRequest(c, r.routingHash, r.digest)
+					hasRequest := findRequest(c, r.sessionHash, r.digest)
 					if r.removalTime == 0 && !hasRequest ||
 						r.removalTime != 0 && now-r.removalTime <= 30*day && !hasRequest {
 						t.Fatalf("request %+v is forgotten at %d", r, now)
 					}
-					if hasOther := findRequest(c, r.routingHash+1, r.digest); hasOther {
+					if hasOther := findRequest(c, r.sessionHash+1, r.digest); hasOther {
 						t.Fatalf("request %+v is found in another session", r)
 					}
 				}
@@ -103,7 +103,7 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 			c.CheckBucket()
 			for hash := range uint64(3) {
 				flushRequests(c,
-					format.SessionRequests{RoutingHash: keyspace.RoutingHash(hash), Removal: format.Removal{Time: now}})
+					format.SessionRequests{SessionHash: keyspace.SessionHash(hash), Removal: format.Removal{Time: now}})
 			}
 			mergeRequests(c, 0, len(c.Partitions[0].GetManifest().Runs), now+30*day+1)
 			if runs := c.Partitions[0].GetManifest().Runs; len(runs) > 0 {
@@ -117,8 +117,8 @@ func TestMergeAfterSplitDropsRequestsOfOtherHalf(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		const lastLeftHash = math.MaxUint64 / 2
 		requests := []format.Request{{Digest: 1, Messages: format.AllIndexes}}
-		flushRequests(c, format.SessionRequests{RoutingHash: lastLeftHash, Requests: requests},
-			format.SessionRequests{RoutingHash: lastLeftHash + 1, Requests: requests})
+		flushRequests(c, format.SessionRequests{SessionHash: lastLeftHash, Requests: requests},
+			format.SessionRequests{SessionHash: lastLeftHash + 1, Requests: requests})
 		c.Split(0)
 		mergeRequests(c, 0, 1, day)
 		hasOwn := findRequest(c, lastLeftHash, 1)
@@ -134,7 +134,7 @@ func BenchmarkRequestLookup(b *testing.B) {
 	const runCount, sessionCount, requestCount = 30, 8, 50 // The tables fit into the page cache.
 	for name, lookUp := range map[string]func(*tree.Tree, uint64) (bool, error){
 		"with removal": func(current *tree.Tree, n uint64) (bool, error) {
-			return current.HasRequest(keyspace.RoutingHash(n%sessionCount), n*0xbf58476d1ce4e5b9+1)
+			return current.HasRequest(keyspace.SessionHash(n%sessionCount), n*0xbf58476d1ce4e5b9+1)
 		},
 	} {
 		b.Run(name, func(b *testing.B) {
@@ -143,7 +143,7 @@ func BenchmarkRequestLookup(b *testing.B) {
 				for run := range uint64(runCount) {
 					sessions := make([]format.SessionRequests, sessionCount)
 					for hash := range sessions {
-						sessions[hash].RoutingHash = keyspace.RoutingHash(hash)
+						sessions[hash].SessionHash = keyspace.SessionHash(hash)
 						sessions[hash].Removal.Time = int64(1 - hash%2)
 						for index := run * requestCount; index < (run+1)*requestCount; index++ {
 							messages := format.IndexRange{First: 5 * index, Next: 5*index + 5}

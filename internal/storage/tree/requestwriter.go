@@ -14,7 +14,7 @@ const requestsPerValue = 32
 // addRequests appends a session, whose hash exceeds all earlier ones, to the request and removal tables.
 func (w *runWriter) addRequests(session format.SessionRequests) {
 	var key [format.RequestKeySize]byte
-	hash := session.RoutingHash
+	hash := session.SessionHash
 	if session.Removal.Time != 0 {
 		w.value = format.AppendRemoval(w.value[:0], session.Removal)
 		w.removals.AddEntry(format.AppendSessionKey(key[:0], hash), w.value, uint64(hash))

@@ -46,11 +46,7 @@ func newSalvageCursor(reader RunReader, table *formatpb.IndexTable, firstKey []b
 // skipGap follows a move that returned isValid.
 func (c *salvageCursor) skipGap(isValid bool) {
 	c.isValid, c.gapCause = isValid, nil
-	for errors.As(c.Err, new(unreadableError)) || c.isValid && c.reader.hidesEntry(c.Value) {
-		if c.Err == nil {
-			c.isValid = c.Next()
-			continue
-		}
+	for errors.As(c.Err, new(unreadableError)) {
 		c.gapCause = c.Err
 		c.gapLastID, c.lacksRoot = c.SkipUnreadableBlock()
 		c.isValid = !c.lacksRoot && c.Next()
@@ -86,7 +82,7 @@ type SalvageIterator struct {
 }
 
 // NewSalvageIterator returns an iterator over the sessions in hashRange from firstID on.
-func NewSalvageIterator(runs []RunReader, hashRange keyspace.SessionRange, firstID string) *SalvageIterator {
+func NewSalvageIterator(runs []RunReader, hashRange keyspace.Range, firstID string) *SalvageIterator {
 	s := &SalvageIterator{SessionIterator: SessionIterator{runs: runs, hashRange: hashRange}}
 	for _, reader := range runs {
 		cursor := newSalvageCursor(reader, reader.Run.Sessions, []byte(firstID))
@@ -111,7 +107,7 @@ func (s *SalvageIterator) Next() bool {
 	for s.findLowestID() {
 		s.Damage = s.resolveSession()
 		s.advanceCursors()
-		if s.hashRange.ContainsSession(s.ID, s.Hash) {
+		if s.hashRange.ContainsSession(s.Hash) {
 			return s.Err == nil
 		}
 	}

@@ -61,9 +61,7 @@ type Options struct {
 	Registerer       prometheus.Registerer
 	// ReadFromPeers, unless nil, supplies the index files that are damaged in the bucket.
 	ReadFromPeers PeerReadFunc
-	// ReadNewFileFromPeers, unless nil, is tried before the store for the small files of a replica that has a tree.
-	ReadNewFileFromPeers PeerReadFunc
-	Layout               Layout
+	Layout        Layout
 	// GenerateKey is nil, except in tests that must repeat exactly or know what each key decrypts.
 	GenerateKey KeyFunc
 	// MayPackExtents, unless nil, reports whether clusterformat.PackedExtents is active. Any task may call it.

@@ -116,7 +116,7 @@ func (t *Tree) addDedupCandidates(l *lookup, commitIDTime int64, probe *format.F
 // ScanHeads visits the partition's sessions and tombstones with prefix after afterID, in order, until visit returns
 // false.
 func (t *Tree) ScanHeads(prefix, afterID string, visit func(sessionID string, head format.Head) bool) error {
-	sessions := NewSessionIterator(t.runs, keyspace.GetSessionRange(t.manifest), max(prefix, afterID+"\x00"))
+	sessions := NewSessionIterator(t.runs, keyspace.GetRange(t.manifest), max(prefix, afterID+"\x00"))
 	sessions.skipsExtents = true
 	for sessions.Next() && strings.HasPrefix(sessions.ID, prefix) {
 		if !visit(sessions.ID, sessions.Head) {

@@ -84,7 +84,7 @@ func (s *warmingStep) copySessions(ctx context.Context) error {
 	options := &s.tree.store.options
 	minUpdateTime := options.Runtime.Now().Add(-min(liveSessionAge, options.DiskCache.GetMaxAge())).UnixMicro()
 	s.pacer = options.Scheduler.NewPacer(ctx, pacing.Warming)
-	sessions := NewSessionIterator(s.runs, keyspace.GetSessionRange(s.tree.manifest), s.afterSessionID+"\x00")
+	sessions := NewSessionIterator(s.runs, keyspace.GetRange(s.tree.manifest), s.afterSessionID+"\x00")
 	for s.size < warmingStepSize && sessions.Next() {
 		s.afterSessionID = sessions.ID
 		s.size += visitCost

@@ -97,15 +97,9 @@ func (c *Cluster) CheckTrees() {
 // if the commits of a session are not consecutive, or hold removed messages.
 func (c *Cluster) Export(prefix string) map[string]*Session {
 	c.Helper()
-	sessions, err := c.exportStore(c.Store, bucket.ExportOptions{Prefix: prefix})
-	c.Check(err)
-	return sessions
-}
-
-func (c *Cluster) exportStore(store objstore.Store, options bucket.ExportOptions) (map[string]*Session, error) {
 	sessions, lastID := map[string]*Session{}, ""
-	err := bucket.Export(context.Background(), c.Runtime, store,
-		options, func(id string, commit format.Commit) error {
+	c.Check(bucket.Export(context.Background(), c.Runtime, c.Store,
+		bucket.ExportOptions{Prefix: prefix}, func(id string, commit format.Commit) error {
 			if sessions[id] == nil {
 				sessions[id] = &Session{Head: format.Head{FirstIndex: commit.FirstIndex, NextIndex: commit.FirstIndex}}
 				lastID = id
@@ -122,8 +116,8 @@ func (c *Cluster) exportStore(store objstore.Store, options bucket.ExportOptions
 			}
 			session.Head.Version, session.Head.NextIndex = commit.Version, commit.GetNextIndex()
 			return err
-		})
-	return sessions, err
+		}))
+	return sessions
 }
 
 // CheckBucket verifies the bucket and compares its export with the model, which must be flushed.

@@ -106,9 +106,7 @@ func NewCluster(t T, runtime sched.Runtime) *Cluster {
 		Sessions: map[string]*Session{}, isUnflushed: map[string]bool{}, random: rand.NewChaCha8([32]byte{}),
 	}
 	c.Check(bucket.WriteClusterMarker(context.Background(), c.Store, bucket.ClusterMarker{ClusterID: 1, Generation: 1}))
-	manifest := format.NewManifest(1, 0, keyspace.AllHashes.Last)
-	manifest.HasRoutingKeys = true
-	c.start([]*format.Manifest{manifest})
+	c.start([]*format.Manifest{format.NewManifest(1, 0, keyspace.AllHashes.Last)})
 	c.Check(c.Partitions[0].Publish())
 	return c
 }
@@ -289,8 +287,9 @@ func (c *Cluster) Delete(id string) {
 
 // FindPartition returns the partition of a session.
 func (c *Cluster) FindPartition(id string) *Partition {
+	hash := keyspace.HashSessionID(id)
 	return c.Partitions[slices.IndexFunc(c.Partitions, func(p *Partition) bool {
-		return keyspace.GetSessionRange(p.GetManifest()).ContainsID(id)
+		return keyspace.GetRange(p.GetManifest()).ContainsSession(hash)
 	})]
 }
 

@@ -9,8 +9,7 @@ import (
 
 // GetSessionID returns the ID of a session of DrawChange. From number 9 on, IDs are near the length limit.
 func GetSessionID(number int) string {
-	routingKey := [...]string{"", "", "{a}", "", "{a}", "{b}"}[number%6]
-	return routingKey + fmt.Sprint(number) + strings.Repeat("x", min(1, number/9)*1000)
+	return fmt.Sprint(number) + strings.Repeat("x", min(1, number/9)*1000)
 }
 
 // DrawChange applies a random append, truncation, trim or delete to one of sessionCount sessions.

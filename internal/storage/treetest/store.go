@@ -18,8 +18,6 @@ type Store struct {
 	PutBytes, GetBytes atomic.Int64
 	// ObservePut, unless nil, is called before each PUT that is not delayed.
 	ObservePut func(key string, data []byte)
-	// ObserveDelete, unless nil, is called for each key of a Delete that is not refused.
-	ObserveDelete func(key string)
 	// AlterResponse, unless nil, can change the bytes that a GET returns.
 	AlterResponse func(key string, data []byte)
 	// RefusesDeletes makes each Delete fail.
@@ -81,9 +79,6 @@ func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 func (s *Store) Delete(ctx context.Context, keys []string) error {
 	if s.RefusesDeletes {
 		return ErrInjected
-	}
-	for index := 0; index < len(keys) && s.ObserveDelete != nil; index++ {
-		s.ObserveDelete(keys[index])
 	}
 	return s.Store.Delete(ctx, keys)
 }

@@ -228,7 +228,7 @@ func deleteBackups(ctx context.Context, held *lease, entries []*catalogEntry) er
 	}
 	var keys []string
 	for _, entry := range entries {
-		keys = append(append(keys, entry.catalogKeys...), recordPrefix+entry.id, tenantPrefix+entry.id)
+		keys = append(append(keys, entry.catalogKeys...), recordPrefix+entry.id)
 	}
 	return held.deleteKeys(ctx, keys)
 }

@@ -271,7 +271,7 @@ func (t *transfer) verifyAndRepairRun(
 ) (damagedKeys map[string]error, err error) {
 	runtime, memorySize := sched.NewSystemRuntime(), min(run.LiveBytes+run.File.Size, maxVerificationSize)
 	verifyRun := func() (err error) {
-		damagedKeys, err = bucket.VerifyRun(ctx, runtime, t.target, keyspace.GetSessionRange(manifest), run, isTrusted)
+		damagedKeys, err = bucket.VerifyRun(ctx, runtime, t.target, keyspace.GetRange(manifest), run, isTrusted)
 		return err
 	}
 	if err := t.runWithMemory(ctx, memorySize, verifyRun); err != nil || len(damagedKeys) == 0 {

@@ -23,8 +23,6 @@ type CreateOptions struct {
 	// IsSourceConfirmed states that the source is still in use after a restore from the repository, or that it has
 	// replaced the backed-up cluster.
 	IsSourceConfirmed bool
-	// SourceURL may be empty. A restore then needs RestoreOptions.TokenSource.
-	SourceURL string
 }
 
 // CreateBackup adds a backup of the cluster in source to repository. It only reads source. Damaged objects are no
@@ -75,10 +73,6 @@ func CreateBackup(
 	created.Cluster, created.OriginID = ownership.GetOwner(), ownership.GetOriginID()
 	created.RepairedKeys = append(repairedKeys, created.RepairedKeys...)
 	if err := created.addSettings(ctx, source, previous); err != nil {
-		return Summary{}, err
-	}
-	created.SourceURL = options.SourceURL
-	if err := created.addTenants(ctx, source, lease, previous); err != nil {
 		return Summary{}, err
 	}
 	return completeBackup(ctx, source, lease, entries, created, options)

@@ -45,7 +45,7 @@ func DeleteRepository(ctx context.Context, repository objstore.Store) error {
 		err = hideBackups(ctx, held, slices.Collect(maps.Values(entries)))
 	}
 	if err == nil {
-		err = deletePrefixes(ctx, held, taskPrefix, catalogPrefix, recordPrefix, tenantPrefix)
+		err = deletePrefixes(ctx, held, taskPrefix, catalogPrefix, recordPrefix)
 	}
 	if err == nil {
 		err = deleteAllObjects(ctx, held)
@@ -154,7 +154,7 @@ func isRepositoryKey(prefix, key string) bool {
 	case format.ObjectPrefix:
 		_, _, isObject := format.ParseObjectKey(key)
 		return isObject
-	case recordPrefix, tenantPrefix:
+	case recordPrefix:
 		return isBackupID(name)
 	case catalogPrefix:
 		_, isCatalogKey := parseCatalogKey(key)

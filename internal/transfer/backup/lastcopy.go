@@ -125,7 +125,7 @@ func (p *pruner) holdsLostMessages(
 func (p *pruner) describeLostSessions(
 	ctx context.Context, ancestor, manifest *format.Manifest, isDamaged func(key string) bool,
 ) (string, error) {
-	runtime, hashRange := sched.NewSystemRuntime(), keyspace.GetSessionRange(manifest)
+	runtime, hashRange := sched.NewSystemRuntime(), keyspace.GetRange(manifest)
 	isDamagedObject := func(object format.Object) bool { return isDamaged(object.ID.GetDataKey()) }
 	for _, run := range manifest.Runs {
 		if ancestor == nil || hasDamagedPart(run.File, isDamaged) {

@@ -101,5 +101,5 @@ func (p *pruner) resolveEntry(ctx context.Context, entry *catalogEntry, obsolete
 	if entry.hasRecord {
 		keys = append(keys, recordPrefix+entry.id)
 	}
-	return p.lease.deleteKeys(ctx, append(append(keys, tenantPrefix+entry.id), entry.catalogKeys...))
+	return p.lease.deleteKeys(ctx, append(keys, entry.catalogKeys...))
 }

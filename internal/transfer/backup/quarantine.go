@@ -28,7 +28,7 @@ func (c *collector) eraseQuarantinedObjects(ctx context.Context) error {
 		if len(run.QuarantinedObjects) == 0 || c.unreadableRuns[run] != nil {
 			continue
 		}
-		extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), c.repository, keyspace.AllSessions, run,
+		extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), c.repository, keyspace.AllHashes, run,
 			isSelected)
 		if tree.IsDamage(err) {
 			c.unreadableRuns[run] = err

@@ -66,10 +66,6 @@ type record struct {
 	OmittedRanges []keyspace.Range `json:"omitted_ranges,omitempty"`
 	// Settings holds the newest revision of the cluster settings by its key.
 	Settings map[string][]byte `json:"settings"`
-	// TenantVersion is that of the backup's tokens and policies, or 0 if it has none.
-	TenantVersion uint64 `json:"tenant_version,string,omitempty"`
-	// SourceURL is the store from which a restore takes the later revocations.
-	SourceURL string `json:"source_url,omitempty"`
 	// LastRecheckedKey is the lastKey of the backup's indexRecheck.
 	LastRecheckedKey string `json:"last_rechecked_key,omitempty"`
 	// manifests holds the decoded manifests of Partitions.

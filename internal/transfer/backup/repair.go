@@ -28,7 +28,7 @@ func (t *transfer) repairObject(ctx context.Context, run *formatpb.Run, key stri
 		}
 		return candidate.ID == id
 	}
-	extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), t.target, keyspace.AllSessions, run, selectObject)
+	extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), t.target, keyspace.AllHashes, run, selectObject)
 	if err != nil || object.Size == 0 {
 		return ignoreDamage(err)
 	}

@@ -20,9 +20,6 @@ type RestoreOptions struct {
 	AllowsDamage bool
 	// OmitsLease is the parameter of AcquireRestoreLease.
 	OmitsLease bool
-	// TokenSource is TokensOfBackup, NoTokens or the URL of a store for OpenStore. Empty selects the backed-up store.
-	TokenSource string
-	OpenStore   func(url string) (objstore.Store, error)
 }
 
 // RestoreCluster copies a backup to the empty store target, for qcommit init --restore. It holds a lease.
@@ -47,12 +44,6 @@ func RestoreCluster(
 	if len(stored.OutdatedPartitions) > 0 && !options.AllowsDamage {
 		return Summary{}, fmt.Errorf("backup %s lacks flushed commits or deletes (%s); restore another backup, or "+
 			"pass --allow-missing-data to restore that older state", stored.ID, stored.OutdatedPartitions[0])
-	}
-	if !options.IsWorker {
-		// A refusal should precede the copy. The tokens are selected again after it.
-		if _, err := stored.selectTenants(ctx, repository, options); err != nil {
-			return Summary{}, err
-		}
 	}
 	source, err := stored.openView(ctx, repository)
 	if err != nil {
@@ -94,9 +85,6 @@ func completeRestore(
 			"to restore the other sessions", stored.ID, len(stored.Problems), stored.Problems[0])
 	}
 	if err := bucket.WriteOriginID(ctx, target, cmp.Or(stored.OriginID, stored.Cluster.ClusterID)); err != nil {
-		return Summary{}, err
-	}
-	if err := stored.publishTenants(ctx, repository, target, options); err != nil {
 		return Summary{}, err
 	}
 	// The ranges are disjoint, so init refuses the target until the last manifest exists.

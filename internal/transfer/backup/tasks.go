@@ -24,7 +24,7 @@ const (
 type task struct {
 	// name is the same in every process that plans with the same run and the same previous backup.
 	name      string
-	hashRange keyspace.SessionRange
+	hashRange keyspace.Range
 	run       *formatpb.Run
 	// isPending selects rows of the run's object table from firstRow on. It is empty in the task of the index file.
 	firstRow    int64
@@ -61,7 +61,7 @@ func containsRun(manifest *format.Manifest, run *formatpb.Run) bool {
 // partitionPlanner divides the runs of one partition into tasks.
 type partitionPlanner struct {
 	*transfer
-	hashRange keyspace.SessionRange
+	hashRange keyspace.Range
 	receipts  *receiptSet
 	// previousObjects holds the objects of the previous backup's runs that merges have replaced since.
 	previousObjects objectSet
@@ -77,8 +77,8 @@ func (t *transfer) planPartition(
 	if len(largeRuns) == 0 {
 		return nil, nil
 	}
-	p := &partitionPlanner{transfer: t, hashRange: keyspace.GetSessionRange(manifest)}
-	p.receipts, err = t.taskStore.loadReceipts(ctx, listing, p.hashRange.Range)
+	p := &partitionPlanner{transfer: t, hashRange: keyspace.GetRange(manifest)}
+	p.receipts, err = t.taskStore.loadReceipts(ctx, listing, p.hashRange)
 	if err != nil {
 		return nil, err
 	}

@@ -40,12 +40,11 @@ type Options struct {
 	Progress *Progress
 	// BackupID names the backup that the store presents, if any.
 	BackupID string
-	// SessionIDs, Cutoff, Shard, Cursor and OnSkip are those of bucket.ExportOptions.
-	SessionIDs []string
-	Cutoff     bucket.Cutoff
-	Shard      bucket.Shard
-	Cursor     *bucket.ExportCursor
-	OnSkip     func(sessionID string, damage error)
+	// IsExactID, Shard, Cursor and OnSkip are those of bucket.ExportOptions.
+	IsExactID bool
+	Shard     bucket.Shard
+	Cursor    *bucket.ExportCursor
+	OnSkip    func(sessionID string, damage error)
 	// OnOutdated, if set, receives each selected session whose last changes are in no manifest.
 	OnOutdated func(sessionID string)
 }
@@ -120,7 +119,6 @@ func readCommits(
 		return err
 	}
 	source := ownership.GetExportSource(options.BackupID)
-	source.AsOfTime = options.Cutoff.Time
 	if options.Cursor != nil && cmp.Or(options.Cursor.Source, source) != source {
 		return fmt.Errorf("the source is %v, but the interrupted export had %v; correct --store and --backup, "+
 			"or export again without --resume", source, options.Cursor.Source)
@@ -128,7 +126,7 @@ func readCommits(
 	err = bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{
 		Prefix: options.Prefix, Shard: options.Shard, Cursor: options.Cursor, OnSkip: options.OnSkip,
 		OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) },
-		SessionIDs: options.SessionIDs, Cutoff: options.Cutoff,
+		IsExactID:  options.IsExactID,
 	}, emit)
 	if interruption, isResumable := errors.AsType[*bucket.InterruptedError](err); isResumable {
 		interruption.Cursor.Source = source

@@ -47,7 +47,7 @@ func TestExportOfOneSessionIgnoresDamageOfOthers(t *testing.T) {
 	appendAndFlush(c, "chat/10")
 	c.DamageObject(c.FindObjectOf("chat/10"), treetest.Deletion)
 	output := &cancelingOutput{cancel: func() {}}
-	err := Export(t.Context(), c.Store, output, Options{SessionIDs: []string{"chat/1"}, Progress: &Progress{}})
+	err := Export(t.Context(), c.Store, output, Options{Prefix: "chat/1", IsExactID: true, Progress: &Progress{}})
 	if err != nil || len(output.lines) != 1 {
 		t.Fatalf("lines = %q, error %v; expected one line", output.lines, err)
 	}

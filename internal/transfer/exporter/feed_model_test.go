@@ -16,7 +16,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
-	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/compactiontest"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -120,8 +119,7 @@ func (c *consumer) requireConvergence() {
 	c.cluster.Check(c.runFeed(context.Background()))
 	expectedCount := 0
 	for id, expected := range c.cluster.Sessions {
-		if expected.Head.IsDeleted || !strings.HasPrefix(id, c.options.Prefix) ||
-			!c.options.Shard.ContainsSession(keyspace.Keyed, id) {
+		if expected.Head.IsDeleted || !strings.HasPrefix(id, c.options.Prefix) || !c.options.Shard.ContainsSession(id) {
 			continue
 		}
 		expectedCount++

@@ -26,32 +26,6 @@ func TestFollowingFeedReportsManifestThatIsLostLater(t *testing.T) {
 	})
 }
 
-// A partition that loses its leader after an upload leaves the same bucket as the loss of its newest manifest.
-func TestFollowingFeedDoesNotWaitForCompleteFlush(t *testing.T) {
-	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
-		feed, err := OpenFeed(c.Runtime, c.Store, consumer.options)
-		c.Check(err)
-		defer feed.Close()
-		c.Check(errors.Join(feed.CheckPublication(t.Context()), feed.ExportChanges(t.Context())))
-		appendAndFlush(c, "published")
-		appendAndFlush(c, "uploaded")
-		deleteNewestManifest(c)
-		// The check that follows the find has half of the interval.
-		for round, delay := range []time.Duration{time.Minute, 30 * time.Second, time.Minute} {
-			c.AdvanceTime(delay)
-			startTime := c.Runtime.Elapsed()
-			c.Check(feed.ExportChanges(t.Context()))
-			if duration := c.Runtime.Elapsed() - startTime; duration >= time.Second {
-				t.Errorf("round %d took %v of simulated time, expected no wait", round, duration)
-			}
-			if consumer.sessions["published"] == nil || (consumer.sessions["uploaded"] != nil) != (round > 0) {
-				t.Errorf("after round %d the consumer has %v; expected the upload from round 1 on",
-					round, consumer.sessions)
-			}
-		}
-	})
-}
-
 func TestFeedDeliversUploadedFlushBeforeItsManifest(t *testing.T) {
 	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
 		appendAndFlush(c, "a")

@@ -18,9 +18,6 @@ var ErrOutdated = errors.New("the export is outdated")
 
 // checkPublication reports the selected sessions that have unpublished changes, and then returns ErrOutdated.
 func checkPublication(ctx context.Context, runtime sched.Runtime, store objstore.Store, options Options) error {
-	if options.Cutoff.Time != 0 {
-		return nil // The later index files are no loss of an earlier state.
-	}
 	unpublished, err := bucket.WaitForPublication(ctx, runtime, store, options.Shard)
 	return cmp.Or(err, reportOutdatedSessions(unpublished, options))
 }
@@ -33,10 +30,7 @@ func reportOutdatedSessions(unpublished []bucket.UnpublishedChanges, options Opt
 			err = fmt.Errorf("%w: %v", ErrOutdated, changes)
 		}
 		for _, sessionID := range changes.SessionIDs {
-			if !strings.HasPrefix(sessionID, options.Prefix) || !changes.IsSessionInShard(sessionID, options.Shard) {
-				continue
-			}
-			if selection := (bucket.ExportOptions{SessionIDs: options.SessionIDs}); !selection.ListsSession(sessionID) {
+			if !strings.HasPrefix(sessionID, options.Prefix) || !options.Shard.ContainsSession(sessionID) {
 				continue
 			}
 			lastCause = changes

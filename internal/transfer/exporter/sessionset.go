@@ -163,32 +163,29 @@ func (s *sessionSet) addSessions(sessionIDs []string) error {
 	return s.writeUpdate(slices.CompactFunc(newKeys, bytes.Equal), nil)
 }
 
-// ListSessions implements bucket.ChangeSink. The set's keys do not depend on the scheme, which a restore can change, so
-// the IDs with a routing key are searched under every hash prefix.
-func (s *sessionSet) ListSessions(sessions keyspace.SessionRange, afterID, lastID string) (ids []string, err error) {
+// ListSessions implements bucket.ChangeSink.
+func (s *sessionSet) ListSessions(hashRange keyspace.Range, afterID, lastID string) (sessionIDs []string, err error) {
 	err = s.runTransaction(s.database.View, func(transaction *bbolt.Tx) error {
 		cursor := transaction.Bucket(sessionBucket).Cursor()
-		for hashPrefix := range hashPrefixCount {
-			prefix := []byte{byte(hashPrefix)}
-			if prefix[0] < getHashPrefix(sessions.First) || prefix[0] > getHashPrefix(sessions.Last) {
-				if prefix = append(prefix, keyspace.RoutingKeyStart...); sessions.Scheme == keyspace.Plain {
-					continue
-				}
-			}
-			if err := s.verifyPrefix(cursor.Bucket(), prefix[0]); err != nil {
+		for prefix := int(getHashPrefix(hashRange.First)); prefix <= int(getHashPrefix(hashRange.Last)); prefix++ {
+			if err := s.verifyPrefix(cursor.Bucket(), byte(prefix)); err != nil {
 				return err
 			}
-			key, _ := cursor.Seek(append([]byte{prefix[0]}, max(string(prefix[1:]), afterID+"\x00")...))
-			for ; bytes.HasPrefix(key, prefix) && (lastID == "" || string(key[1:]) <= lastID); key, _ = cursor.Next() {
-				if getHashPrefix(keyspace.HashSessionIDBytes(key[1:])) != key[0] {
+			key, _ := cursor.Seek(append([]byte{byte(prefix)}, afterID+"\x00"...))
+			for ; key != nil && key[0] == byte(prefix); key, _ = cursor.Next() {
+				if lastID != "" && string(key[1:]) > lastID {
+					break
+				}
+				hash := keyspace.HashSessionIDBytes(key[1:])
+				if getHashPrefix(hash) != key[0] {
 					return errDamagedSet
 				}
-				if sessions.ContainsIDBytes(key[1:]) {
-					ids = append(ids, string(key[1:]))
+				if hashRange.ContainsSession(hash) {
+					sessionIDs = append(sessionIDs, string(key[1:]))
 				}
 			}
 		}
 		return nil
 	})
-	return ids, err
+	return sessionIDs, err
 }

@@ -63,13 +63,6 @@ type Options struct {
 	ReportError   func(error)
 	ReportWarning func(string)
 	Progress      *Progress
-
-	// ReportDifference, if set, receives in place of an error or a warning each session of an export that has lost or
-	// changed anything of the input. With RejectsLaterMessages, it also receives those that continue the input.
-	ReportDifference     func(sessionID string)
-	RejectsLaterMessages bool
-	// DeleteSession, if set, precedes the first commit to each session of an export.
-	DeleteSession func(ctx context.Context, sessionID string) error
 }
 
 func (o *Options) validate() error {
@@ -102,10 +95,8 @@ type Progress struct {
 	// Existing messages were stored before, and are equal to the input.
 	ImportedMessageCount, ExistingMessageCount atomic.Int64
 	CreatedSessionCount                        atomic.Int64
-	// ReplacedSessionCount counts the successful calls of Options.DeleteSession.
-	ReplacedSessionCount                 atomic.Int64
-	SkippedFileCount, SkippedRecordCount atomic.Int64
-	ErrorCount                           atomic.Int64
+	SkippedFileCount, SkippedRecordCount       atomic.Int64
+	ErrorCount                                 atomic.Int64
 }
 
 type importer struct {
@@ -247,17 +238,11 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 		matchedVersions: map[keyspace.SessionHash]uint64{}, reportWarning: i.reportWarning,
 		paddedIndexes: map[keyspace.SessionHash]uint64{}, writtenVersions: map[keyspace.SessionHash]uint64{},
 		trimmedSessions: map[string]*trimmedInput{}, omitsTimes: &i.omitsTimes, pipelineSlots: i.pipelineSlots,
-		requiresEqualState: i.options.ReportDifference != nil, rejectsLaterMessages: i.options.RejectsLaterMessages,
 	}
 	failedSessions := map[string]bool{}
 	for c := range queue {
 		var err error
-		if i.options.DeleteSession != nil && !c.isContinuation {
-			if err = i.options.DeleteSession(ctx, c.sessionID); err == nil {
-				i.options.Progress.ReplacedSessionCount.Add(1)
-			}
-		}
-		if err == nil && !failedSessions[c.sessionID] {
+		if !failedSessions[c.sessionID] {
 			err = w.writeChunk(ctx, c)
 		}
 		i.memory.Release(c.getMemorySize())
@@ -271,25 +256,15 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 			return err
 		}
 		failedSessions[c.sessionID] = true
-		i.reportMismatch(c.sessionID, err)
+		i.reportError(err)
 	}
 	for sessionID, trimmed := range w.trimmedSessions {
 		err := trimmed.checkIsAllowed(i.options.AllowsTrimmed)
 		if err != nil && !failedSessions[sessionID] && ctx.Err() == nil {
-			i.reportMismatch(sessionID, fmt.Errorf("%s: session %q: %w", trimmed.start, sessionID, err))
+			i.reportError(fmt.Errorf("%s: session %q: %w", trimmed.start, sessionID, err))
 		}
 	}
 	return nil
-}
-
-func (i *importer) reportMismatch(sessionID string, err error) {
-	if i.options.ReportDifference == nil {
-		i.reportError(err)
-		return
-	}
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.options.ReportDifference(sessionID)
 }
 
 func (i *importer) reportError(err error) {

@@ -41,23 +41,10 @@ func (w *writer) commitPipelined(ctx context.Context, requests []*client.CommitR
 	}
 	calls.Wait()
 	for index, request := range requests {
-		if getThrottlingDelay(errs[index]) > 0 {
-			return w.commitInSequence(ctx, requests[index:])
-		} else if errs[index] != nil {
+		if errs[index] != nil {
 			return errs[index]
 		}
 		w.recordCommit(request, responses[index])
-	}
-	return nil
-}
-
-// commitInSequence continues a pipeline that a quota has refused, because a new one would be refused too.
-func (w *writer) commitInSequence(ctx context.Context, requests []*client.CommitRequest) error {
-	for _, request := range requests {
-		request.CommitId, request.ExpectedCommitId = "", ""
-		if err := w.commit(ctx, request); err != nil {
-			return err
-		}
 	}
 	return nil
 }

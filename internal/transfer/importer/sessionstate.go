@@ -49,15 +49,6 @@ func (w *writer) expiresBefore(c *chunk) bool {
 		(c.ttlMilliseconds == 0 || c.ttlMilliseconds > w.state.ttlMilliseconds)
 }
 
-// differsFromEnd takes the last chunk of an exported session, whose messages the stored one has.
-func (w *writer) differsFromEnd(c *chunk) bool {
-	if w.nextIndex > c.getNextIndex() {
-		return w.rejectsLaterMessages
-	}
-	return !bytes.Equal(c.metadata, w.state.metadata) || c.isClosed != w.state.isClosed ||
-		c.ttlMilliseconds != w.state.ttlMilliseconds
-}
-
 // completeState sets the state and the last time of c if no commit of its messages has done so. Any commit of another
 // writer may have cleared the state, so only this import's own version gets it, unless the input continues the session.
 func (w *writer) completeState(ctx context.Context, c *chunk) error {
@@ -70,9 +61,6 @@ func (w *writer) completeState(ctx context.Context, c *chunk) error {
 		if err := w.commit(ctx, request); err != nil {
 			return err
 		}
-	}
-	if w.requiresEqualState && !c.hasSuccessor && w.differsFromEnd(c) {
-		return errMismatch
 	}
 	reportDifference := func(isDifferent bool, name string) {
 		if isDifferent {

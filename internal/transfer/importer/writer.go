@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/keyspace"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // maxPaddingCount bounds the first index of an imported session, which costs one commit per 10,000.
@@ -51,8 +49,6 @@ type writer struct {
 	progress          *Progress
 	reportWarning     func(format string, arguments ...any)
 	continuesSessions bool
-	// requiresEqualState and rejectsLaterMessages follow Options.ReportDifference and Options.RejectsLaterMessages.
-	requiresEqualState, rejectsLaterMessages bool
 	// omitsTimes and pipelineSlots are shared by all writers.
 	omitsTimes    *atomic.Bool
 	pipelineSlots *semaphore.Weighted
@@ -291,11 +287,6 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 		request.OriginalTime = 0
 	}
 	response, err := w.cluster.Commit(ctx, request)
-	for getThrottlingDelay(err) > 0 {
-		if err = sched.Sleep(ctx, sched.NewSystemRuntime(), getThrottlingDelay(err)); err == nil {
-			response, err = w.cluster.Commit(ctx, request)
-		}
-	}
 	if backend.IsUnfinalizedError(err) && request.OriginalTime != 0 {
 		if !w.omitsTimes.Swap(true) {
 			w.reportWarning("the commits get new times, because the cluster cannot store the original ones; %s",
@@ -308,14 +299,6 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 	}
 	w.recordCommit(request, response)
 	return nil
-}
-
-// getThrottlingDelay returns 0 unless a policy's max_commits_per_s has refused the commit.
-func getThrottlingDelay(err error) time.Duration {
-	if !errors.Is(err, client.ErrQuotaExceeded) {
-		return 0
-	}
-	return time.Duration(backend.ConvertError(err).RetryAfterMs) * time.Millisecond
 }
 
 func (w *writer) recordCommit(request *client.CommitRequest, response *client.CommitResponse) {

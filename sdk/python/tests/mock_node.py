@@ -25,7 +25,6 @@ class MockNode:
         self.preceding_commit_ids = []
         # Another node to name in the partition map.
         self.leader_address = None
-        self.accepts_request_tokens = True
         # Each accepted connection's writer, with the task that serves it.
         self.connections = {}
 
@@ -52,8 +51,7 @@ class MockNode:
                 return
             address = self.leader_address or self.address
             route = pb.Route(last_hash=2**64 - 1, addresses=[address], leader_address=address)
-            routes = pb.Routes(routes=[route], accepts_request_tokens=self.accepts_request_tokens)
-            await self.send_data(writer, MAGIC + encode_frame(routes=routes))
+            await self.send_data(writer, MAGIC + encode_frame(routes=pb.Routes(routes=[route])))
             while True:
                 responses = []
                 for request in pb.RequestBatch.FromString(await read_frame(reader)).requests:

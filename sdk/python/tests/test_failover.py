@@ -9,10 +9,10 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
+import xxhash
 from conftest import run_cluster
 
 import qcommit
-from qcommit._keyspace import compute_hashes
 
 
 @pytest.fixture
@@ -24,7 +24,7 @@ def nodes(tmp_path, request):
 async def find_leader(client, nodes, session_id):
     await client.commit(session_id)
     [dispatcher] = client._executor.dispatchers._dispatchers.values()
-    address = dispatcher.router.find_partition(compute_hashes(session_id)).leader
+    address = dispatcher.router.find_partition(xxhash.xxh64_intdigest(session_id.encode())).leader
     return next(node for node in nodes if node["grpc_address"] == address)
 
 

@@ -57,9 +57,7 @@ async def test_every_page_has_commit_times(client, session_id):
 
 async def test_page_by_recency_has_sessions_that_change_meanwhile(client, session_id, monkeypatch):
     candidates = (f"{session_id}/{index}" for index in range(100_000))
-    session_ids = [candidate for candidate in candidates if qcommit._keyspace.hash_session_id(candidate) < 1 << 58][
-        :200
-    ]
+    session_ids = [candidate for candidate in candidates if qcommit._call.hash_session_id(candidate) < 1 << 58][:200]
     list_after = qcommit._fanout._list_after
 
     async def commit_before_round(*arguments, **options):

@@ -3,7 +3,6 @@ import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { json } from "node:stream/consumers";
-import { setImmediate } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import { NotFoundError, QcommitClient, QcommitError } from "qcommit";
 
@@ -12,7 +11,6 @@ const messageCount = 5;
 const messageSize = 310;
 const tailCount = 20;
 const readsPerCommit = 0.2;
-const linesPerWrite = 50;
 
 const job = await json(process.stdin);
 // The credentials are those that the environment names for the command line.
@@ -32,12 +30,11 @@ const sessions = Array.from({ length: sessionCount }, (_, index) => ({
   tail: new Map(),
 }));
 
-// Returns the violation in the response, if any. As in the Go generator, the check is not part of the latency.
-async function commitMessages(session, result) {
+// Returns the violation in the response, if any.
+async function commitMessages(session) {
   const messages = Array.from({ length: messageCount }, () => randomBytes(messageSize / 2).toString("hex"));
   const minimumIndex = session.nextIndex;
   const { firstIndex, nextIndex } = await client.commit(session.id, messages);
-  result.end_s = getOffset();
   const added = messages.map((message, position) => [firstIndex + position, message]);
   const isOverlapping = firstIndex < minimumIndex || added.some(([index]) => session.tail.has(index));
   if (isOverlapping || nextIndex !== firstIndex + messageCount) {
@@ -68,29 +65,22 @@ async function readTail(session) {
   }
 }
 
-// Each write wakes the parent process, which shares the worker's cores.
-const lines = [];
-const writeLines = () => console.log(lines.splice(0).join("\n"));
-process.once("beforeExit", writeLines);
-
 async function runRequest(session, scheduledTime) {
   const isCommit = Math.random() * (1 + readsPerCommit) < 1;
   const commitSize = isCommit ? messageCount * messageSize : 0;
   const result = { scheduled_s: scheduledTime, start_s: getOffset(), commit_size: commitSize };
   try {
-    const violation = await (isCommit ? commitMessages(session, result) : readTail(session));
+    const violation = await (isCommit ? commitMessages(session) : readTail(session));
     if (violation) result.violation = `session ${session.id}: ${violation}`;
   } catch (error) {
     if (!(error instanceof QcommitError)) throw error;
     result.error = { code: error.code, message: error.message };
   }
-  result.end_s ??= getOffset();
-  if (lines.push(JSON.stringify(result)) === linesPerWrite) writeLines();
+  result.end_s = getOffset();
+  console.log(JSON.stringify(result));
 }
 
 // The timers of Node are up to 2 ms late, which would add to every latency. So a thread sleeps instead.
-// Its two messages take about 0.4 ms, so the event loop polls for the last pollMs.
-const pollMs = 0.7;
 const timer = new Worker(
   `const { parentPort } = require("node:worker_threads");
   const cell = new Int32Array(new SharedArrayBuffer(4));
@@ -101,12 +91,10 @@ const timer = new Worker(
 // A worker that starts late skips the missed part of the warmup.
 let scheduledTime = Math.min(0, Math.max(-job.warmup_s, getOffset()));
 while (scheduledTime < job.duration_s) {
-  const sleepMs = (scheduledTime - getOffset()) * 1000 - pollMs;
-  if (sleepMs > 0) {
-    timer.postMessage(sleepMs);
+  while (getOffset() < scheduledTime) {
+    timer.postMessage((scheduledTime - getOffset()) * 1000);
     await once(timer, "message");
   }
-  while (getOffset() < scheduledTime) await setImmediate();
   // An incomplete request keeps the process alive, so nothing awaits it.
   void runRequest(sessions[randomInt(sessionCount)], scheduledTime);
   scheduledTime -= Math.log(1 - Math.random()) / (job.rate * (1 + readsPerCommit));

@@ -1,6 +1,5 @@
 import type { Call } from "./call.js";
 import type { Connection } from "./connection.js";
-import type { CreditWindow } from "./credits.js";
 import type { pb } from "./wire.js";
 
 const maxPrecedingCommitIdCount = 16;
@@ -23,8 +22,7 @@ export class CallQueue {
   retryTime = 0;
   lastFailure: pb.Error | undefined;
   retryTimer: NodeJS.Timeout | undefined;
-  /** Has the queue among its waiting ones. */
-  awaitedCredits: CreditWindow | undefined;
+  isWaitingForCredit = false;
   readonly #calls: Call[] = [];
   /** The calls before this index are not sent before the current attempts have ended. */
   #sendIndex = 0;

@@ -3,9 +3,7 @@ import type { Attempt, TrafficClass } from "./connection.js";
 import type { CreditWindow } from "./credits.js";
 import { estimateSize } from "./encoding.js";
 import { OutcomeUnknownError, type QcommitError, UnavailableError } from "./errors.js";
-import type { InFlightLimit } from "./in-flight-limit.js";
 import type { FramedSubscription } from "./subscription-set.js";
-import type { Hashes } from "./routing.js";
 import { convertFailure, isBackpressure, isLeaderFailure, isOverload, pb } from "./wire.js";
 
 /** The encoded size from which a commit uses the connection for large commits. */
@@ -25,14 +23,9 @@ export const abortedReason = "the request was aborted";
 export const timeoutReason = "the request timed out";
 
 /** What a request addresses: a session, or the partition of `hash`. */
-export interface Target extends Hashes {
+export interface Target {
+  hash: bigint;
   sessionId?: string;
-}
-
-/** A result of `withToken`. */
-export interface TokenView {
-  readonly token: string;
-  readonly limit: InFlightLimit;
 }
 
 /** One request with all its attempts. */
@@ -46,8 +39,6 @@ export class Call {
   /** The request of a watch does not count toward the client's limits. */
   isWatch = false;
   subscription: FramedSubscription | undefined;
-  /** Undefined for a call with the token of the connections. */
-  view: TokenView | undefined;
   readonly #expectedVersion: number;
   trafficClass: TrafficClass;
   /** The attempt in flight. */
@@ -120,8 +111,7 @@ export class Call {
       const callMs = Math.floor(Math.max(now - this.#firstSendTime, wallTime - this.#firstSendWallTime));
       age = { callMs, connectionMs: Math.floor(now - connection.startTime) };
     }
-    const token = this.view?.token;
-    return { id, operation, precedingCommitIds, timeoutMs: roundDuration(this.deadline - now), age, token };
+    return { id, operation, precedingCommitIds, timeoutMs: roundDuration(this.deadline - now), age };
   }
 
   /** Limits a long poll to the remainder of its wait, and returns that. It is 0 for any other request. */
@@ -134,10 +124,7 @@ export class Call {
   recordFailure(failure: pb.Error, isSent: boolean, failOnBufferFull = false): number | undefined {
     const { code } = failure;
     if (code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && this.commitId !== undefined) this.isOutcomeUnknown = true;
-    // The failure of a sequence would end its writer, so it waits for a quota of the rate.
-    const isThrottled =
-      code === pb.ErrorCode.ERROR_CODE_QUOTA_EXCEEDED && failure.retryAfterMs > 0 && this.commitId === "";
-    if (isBackpressure(failure) || isThrottled) {
+    if (isBackpressure(failure)) {
       const delayMs = Math.max(getBackoffMs(++this.failureCount), addJitter(failure.retryAfterMs));
       const lastSendTime = isOverload(failure) ? this.overloadDeadline : this.deadline - minAttemptDurationMs;
       const isFinal =
@@ -150,20 +137,15 @@ export class Call {
     return code === pb.ErrorCode.ERROR_CODE_NOT_LEADER || !isSent ? 0 : getBackoffMs(this.failureCount++);
   }
 
-  /** Writes with one key take effect in call order. A token has no line break, and a session ID neither. */
-  get queueKey(): string | undefined {
-    return this.view ? `${this.view.token}\n${this.target.sessionId}` : this.target.sessionId;
-  }
-
   /** False for a large write, which would keep the small ones waiting for its transfer. */
   get takesCredit(): boolean {
     return this.commitId !== undefined && this.trafficClass === "smallWrites";
   }
 
-  /** A short read waits too if credit was withheld. A write with an unknown outcome can no longer be refused. */
-  needsCredit(isWithheld: boolean): boolean {
+  /** A short read waits too, but takes no credit. A write with an unknown outcome can no longer be refused. */
+  get needsCredit(): boolean {
     if (this.commitId !== undefined) return this.takesCredit && !this.isOutcomeUnknown;
-    return isWithheld && this.target.sessionId !== undefined && this.#waitMs === 0;
+    return this.target.sessionId !== undefined && this.#waitMs === 0;
   }
 
   /** The last time to send to an overloaded node. The rest of the timeout is for the node's queue. */

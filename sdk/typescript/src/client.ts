@@ -1,4 +1,3 @@
-import { defaultTimeoutMs } from "./call.js";
 import { createCommitId } from "./commit-id.js";
 import { createCommitRequest } from "./commit-request.js";
 import { createCursorFormatter, parseCursor } from "./cursor.js";
@@ -12,13 +11,11 @@ import {
   copyOptions,
   deletePrefixSchema,
   hasUrls,
-  issueTokenSchema,
   listSchema,
   maxListLimit,
   rangeSchema,
   readSchema,
   requestSchema,
-  setPolicySchema,
   validateClientOptions,
   validateOptions,
   watchPrefixSchema,
@@ -27,18 +24,9 @@ import {
   writeSchema,
 } from "./options.js";
 import { iteratePages, watchPages } from "./page-reader.js";
-import { changePolicy } from "./policies.js";
-import { issueToken, revokeToken } from "./tokens.js";
 import type { Transport } from "./transport.js";
 import type * as types from "./types.js";
-import {
-  maxCommitSize,
-  parseListCursor,
-  parseToken,
-  validateKey,
-  validateSessionId,
-  validateString,
-} from "./validation.js";
+import { maxCommitSize, parseListCursor, validateKey, validateSessionId } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
 import { Writer } from "./writer.js";
 
@@ -50,11 +38,9 @@ const prefixPushCredit = 4 << 20;
 /** A client of a qcommit cluster. Share one in a process: it batches concurrent requests. */
 export class QcommitClient {
   readonly #transport: Transport;
-  readonly #timeoutMs: number;
 
-  private constructor(transport: Transport, timeoutMs = defaultTimeoutMs) {
+  private constructor(transport: Transport) {
     this.#transport = transport;
-    this.#timeoutMs = timeoutMs;
   }
 
   /** Returns a client once any endpoint has answered. It keeps the process alive only during requests. */
@@ -64,7 +50,7 @@ export class QcommitClient {
     options.endpoints = [...options.endpoints];
     options.tls &&= { ca: options.tls.ca && Buffer.from(options.tls.ca) };
     const transport = hasUrls(options.endpoints) ? new FetchTransport(options).connect() : connectFramed(options);
-    return new QcommitClient(await transport, options.timeoutMs);
+    return new QcommitClient(await transport);
   }
 
   /**
@@ -128,82 +114,6 @@ export class QcommitClient {
       const response = await this.#transport.execute({ deletePrefix: { prefix, cursor, dryRun } }, prefix, options);
       return getResult(response, "deletePrefix");
     }, options);
-  }
-
-  /**
-   * Returns a client that has the rights and the fair share of `token`, and uses the connections of this one. It is
-   * cheap, and needs no `close`. This client's own token must be valid too, but needs no right to a session.
-   */
-  withToken(token: string): QcommitClient {
-    validateString("token", token);
-    if (parseToken(token) === "") throw new InvalidArgumentError("token is empty");
-    return new QcommitClient(this.#transport.withToken(parseToken(token)), this.#timeoutMs);
-  }
-
-  /**
-   * Returns a new token, once every node accepts it. It needs the admin role, and throws `VersionConflictError` if an
-   * unexpired token has `name`.
-   */
-  async issueToken(name: string, role: types.Role, options: types.IssueTokenOptions = {}): Promise<types.IssuedToken> {
-    validateKey("name", name);
-    validateKey("role", role);
-    validateOptions(options, issueTokenSchema);
-    const { timeoutMs = this.#timeoutMs, signal, prefix, ttlMs } = options;
-    const sendRequest = async (issueToken: pb.IssueTokenRequest, timeoutMs: number) =>
-      getResult(await this.#transport.execute({ issueToken }, name, { timeoutMs, signal }), "issueToken");
-    return issueToken(sendRequest, { name, role, prefix, ttlMs }, timeoutMs);
-  }
-
-  /** Resolves once no node serves the token, with false if none had `name`. It needs the admin role. */
-  async revokeToken(name: string, options: types.RequestOptions = {}): Promise<boolean> {
-    validateKey("name", name);
-    validateOptions(options, requestSchema);
-    const { timeoutMs = this.#timeoutMs, signal } = options;
-    const sendRequest = async (revokeToken: pb.RevokeTokenRequest, timeoutMs: number) =>
-      getResult(await this.#transport.execute({ revokeToken }, name, { timeoutMs, signal }), "revokeToken");
-    return revokeToken(sendRequest, name, timeoutMs);
-  }
-
-  /** Returns all tokens, sorted by name. `timeoutMs` applies to each page of 1,000. It needs the admin role. */
-  async listTokens(options: types.RequestOptions = {}): Promise<types.TokenSummary[]> {
-    options = copyOptions(options, requestSchema);
-    validateOptions(options, requestSchema);
-    const tokens: types.TokenSummary[] = [];
-    let cursor = "";
-    do {
-      const page = getResult(await this.#transport.execute({ listTokens: { cursor } }, "", options), "listTokens");
-      tokens.push(...page.tokens);
-      ({ cursor } = page);
-    } while (cursor !== "");
-    return tokens;
-  }
-
-  /**
-   * Changes the given parts of a prefix's policy, and resolves once no node acts on the old one. It needs the admin
-   * role. After an `OutcomeUnknownError`, repeat the call.
-   */
-  async setPolicy(prefix: string, options: types.SetPolicyOptions): Promise<types.Policy> {
-    validateKey("prefix", prefix);
-    options = copyOptions(options, setPolicySchema);
-    validateOptions(options, setPolicySchema);
-    const { timeoutMs = this.#timeoutMs, signal, ...change } = options;
-    const sendRequest = async (operation: pb.Operation, timeoutMs: number) =>
-      getResult(await this.#transport.execute(operation, prefix, { timeoutMs, signal }), "policy");
-    return changePolicy(sendRequest, { ...change, prefix }, timeoutMs);
-  }
-
-  /** Returns the policy of exactly `prefix`, with those that it inherits. It needs the admin role. */
-  async getPolicy(prefix: string, options: types.RequestOptions = {}): Promise<types.Policy> {
-    validateKey("prefix", prefix);
-    validateOptions(options, requestSchema);
-    return getResult(await this.#transport.execute({ getPolicy: { prefix } }, prefix, options), "policy").policy;
-  }
-
-  /** Counts the sessions with `prefix`, and the uncompressed bytes of their messages. */
-  async getUsage(prefix = "", options: types.RequestOptions = {}): Promise<types.Usage> {
-    validateKey("prefix", prefix);
-    validateOptions(options, requestSchema);
-    return getResult(await this.#transport.execute({ getUsage: { prefix } }, prefix, options), "usage");
   }
 
   /** Returns one page of about 4 MiB. With `afterVersion` and `waitMs`, it is a long poll. */
@@ -341,7 +251,7 @@ export class QcommitClient {
     await this.#transport.flush(sessionId, options);
   }
 
-  /** Fails the incomplete requests and closes the connections. On a result of `withToken` it does nothing. */
+  /** Fails the incomplete requests and closes the connections. */
   close(): void {
     this.#transport.close();
   }

@@ -5,8 +5,6 @@ import { createFailure, isOverload, type pb } from "./wire.js";
 const maxSilentSweepCount = 4;
 /** Leaves a client of a low rate alone, to which a node that is merely slow often sends nothing. */
 const minSilentLimit = 4;
-/** Leaves credit for the other tokens beside the slow write of one. */
-const minSharedLimit = 2;
 
 export const creditRefusal: pb.Error = {
   ...createFailure("the partition's leader is overloaded, and has granted no credit for the request"),
@@ -19,8 +17,6 @@ export class CreditWindow {
   /** These are set from withheld credit, and from the failure of a waiting call, until a sweep finds unused credit. */
   isOverloaded = false;
   hasRefused = false;
-  /** Describes the last response to a write. */
-  wasLastWithheld = false;
   #limit = Infinity;
   /** The sweeps since the last response, or since the last one without a write in flight. */
   #silentSweepCount = 0;
@@ -30,35 +26,20 @@ export class CreditWindow {
   /** Set while a waiting queue has its turn. */
   #isSpending = false;
 
-  /** `writingTokens` is for the window that tokens share. It has the token of each write in flight. */
-  constructor(readonly writingTokens?: Set<string | undefined>) {}
-
   get isOpen(): boolean {
     return this.writeCount < this.#limit && (this.#isSpending || this.#queues.length === 0);
   }
 
   addQueue(queue: CallQueue): void {
-    if (!queue.awaitedCredits) this.#queues.push(queue);
-    queue.awaitedCredits ??= this;
-  }
-
-  addWrite(token: string | undefined): void {
-    this.writeCount++;
-    this.writingTokens?.add(token);
-  }
-
-  removeWrite(token: string | undefined): void {
-    this.writeCount--;
-    this.writingTokens?.delete(token);
+    if (!queue.isWaitingForCredit) this.#queues.push(queue);
+    queue.isWaitingForCredit = true;
   }
 
   /** Precedes the end of the answered attempt, which is a write. */
   addResponse({ withholdsCredit, error }: pb.Response): void {
     const isWithheld = withholdsCredit === true || (error !== undefined && isOverload(error));
-    const minLimit = this.writingTokens ? minSharedLimit : 1;
-    this.#limit = isWithheld ? Math.max(minLimit, Math.min(this.#limit, this.writeCount) - 1) : this.#limit + 1;
+    this.#limit = isWithheld ? Math.max(1, Math.min(this.#limit, this.writeCount) - 1) : this.#limit + 1;
     this.isOverloaded ||= isWithheld;
-    this.wasLastWithheld = isWithheld;
     this.#silentSweepCount = 0;
   }
 
@@ -69,7 +50,7 @@ export class CreditWindow {
       // In a lasting overload, arrival order would send each call just before it is refused.
       if (this.hasRefused && !queue.isEmpty) queue = this.#queues.pop() as CallQueue;
       else this.#firstIndex++;
-      queue.awaitedCredits = undefined;
+      queue.isWaitingForCredit = false;
       this.#isSpending = true;
       advanceQueue(queue);
       this.#isSpending = false;

@@ -1,8 +1,6 @@
 // The messages from a node. The field numbers are those of sessions.proto, and other fields are skipped.
-import { decodePolicy, decodeUsage } from "./policies.js";
 import { FieldReader } from "./protobuf.js";
 import * as pb from "./protocol.js";
-import { decodeIssuedToken, decodeRevocation, decodeTokenPage } from "./tokens.js";
 import type * as types from "./types.js";
 import { createFailure } from "./wire.js";
 
@@ -44,11 +42,6 @@ const resultDecoders = {
   list: decodeList,
   flush: () => ({}),
   watchPrefix: decodeChanges,
-  issueToken: decodeIssuedToken,
-  revokeToken: decodeRevocation,
-  listTokens: decodeTokenPage,
-  policy: decodePolicy,
-  usage: decodeUsage,
 };
 
 /** Decodes a push, an event, or the body of a successful HTTP response. */
@@ -81,11 +74,6 @@ function decodeResponse(reader: FieldReader): pb.Response {
     else if (reader.fieldNumber === 15) response.withholdsCredit = reader.integer !== 0;
     else if (reader.fieldNumber === 12) response.watchPrefix = decodeChanges(reader.getMessage());
     else if (reader.fieldNumber === 13) response.isSubscribed = reader.integer !== 0;
-    else if (reader.fieldNumber === 24) response.issueToken = decodeIssuedToken(reader.getMessage());
-    else if (reader.fieldNumber === 25) response.revokeToken = decodeRevocation(reader.getMessage());
-    else if (reader.fieldNumber === 26) response.listTokens = decodeTokenPage(reader.getMessage());
-    else if (reader.fieldNumber === 30) response.policy = decodePolicy(reader.getMessage());
-    else if (reader.fieldNumber === 32) response.usage = decodeUsage(reader.getMessage());
   }
   return response;
 }
@@ -219,7 +207,6 @@ function decodeListPartition(reader: FieldReader): pb.ListPartitionResponse {
     else if (reader.fieldNumber === 3) page.lastHash = reader.getFixed64();
     else if (reader.fieldNumber === 4) page.lastScannedId = reader.getString();
     else if (reader.fieldNumber === 5) page.nextVersion = reader.integer;
-    else if (reader.fieldNumber === 6) page.hasRoutingKeys = reader.integer !== 0;
   }
   return page;
 }
@@ -271,7 +258,6 @@ function decodeRoutes(reader: FieldReader): pb.Routes {
     else if (reader.fieldNumber === 2) map.hasGateways = reader.integer !== 0;
     else if (reader.fieldNumber === 3) map.clusterId = reader.getFixed64();
     else if (reader.fieldNumber === 4) map.originId = reader.getFixed64();
-    else if (reader.fieldNumber === 6) map.acceptsRequestTokens = reader.integer !== 0;
   }
   return map;
 }
@@ -293,7 +279,6 @@ function decodeRoute(reader: FieldReader): pb.Route {
     else if (reader.fieldNumber === 4) route.leaderAddress = reader.getString();
     else if (reader.fieldNumber === 5) route.isSenderLeading = reader.integer !== 0;
     else if (reader.fieldNumber === 6) route.fallbackAddresses.push(reader.getString());
-    else if (reader.fieldNumber === 7) route.hasRoutingKeys = reader.integer !== 0;
   }
   return route;
 }

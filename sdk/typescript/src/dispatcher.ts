@@ -1,12 +1,4 @@
-import {
-  abortedReason,
-  Call,
-  closedReason,
-  defaultTimeoutMs,
-  type Target,
-  timeoutReason,
-  type TokenView,
-} from "./call.js";
+import { abortedReason, Call, closedReason, defaultTimeoutMs, type Target, timeoutReason } from "./call.js";
 import { CallQueue } from "./call-queue.js";
 import type { Attempt, Connection } from "./connection.js";
 import { ConnectionPool } from "./connection-pool.js";
@@ -29,9 +21,6 @@ const sweepIntervalMs = 25;
 const maxFirstSweepDelayMs = 75;
 /** Below this number of calls, a small read uses the connection for small writes. It bounds their delay. */
 const maxSharedReadCount = 8;
-
-/** A dispatcher as one token uses it. */
-export type DispatcherView = Pick<Dispatcher, "routes" | "refreshRoutes" | "shareDeadline" | "execute">;
 
 /** Routes each request to its partition's leader, and retries it until it has a result or a timeout. */
 export class Dispatcher {
@@ -86,14 +75,12 @@ export class Dispatcher {
     operation: pb.Operation,
     target: Target,
     { timeoutMs = this.#timeoutMs, signal, commitId }: WriteOptions,
-    view?: TokenView,
     subscription?: FramedSubscription,
   ): Promise<pb.Response> {
     return new Promise((resolve, reject) => {
       const call = new Call(operation, target, timeoutMs, signal, resolve, reject);
       call.hasCallerCommitId = commitId !== undefined;
       call.subscription = subscription;
-      call.view = view;
       call.isWatch = subscription !== undefined;
       if (this.#calls.size < maxSharedReadCount || operation.read?.pushCredit) call.shareConnection();
       const queue = this.#admit(call);
@@ -104,9 +91,9 @@ export class Dispatcher {
     });
   }
 
-  subscribe(operation: pb.Operation, target: Target, options: RequestOptions, view?: TokenView): FramedSubscription {
-    const subscription = new FramedSubscription(this.#subscriptions, target, options.signal);
-    subscription.response = this.execute(operation, target, options, view, subscription);
+  subscribe(operation: pb.Operation, target: Target, options: RequestOptions): FramedSubscription {
+    const subscription = new FramedSubscription(this.#subscriptions, target.hash, options.signal);
+    subscription.response = this.execute(operation, target, options, subscription);
     return subscription;
   }
 
@@ -119,10 +106,10 @@ export class Dispatcher {
   }
 
   #admit(call: Call): CallQueue {
-    (call.view && !this.#limit.isClosed ? call.view.limit : this.#limit).admitCall(call);
+    this.#limit.admitCall(call);
     const isWrite = call.commitId !== undefined;
-    const queue = (isWrite ? this.#writeQueues.get(call.queueKey) : undefined) ?? new CallQueue();
-    if (isWrite) this.#writeQueues.set(call.queueKey, queue);
+    const queue = (isWrite ? this.#writeQueues.get(call.target.sessionId) : undefined) ?? new CallQueue();
+    if (isWrite) this.#writeQueues.set(call.target.sessionId, queue);
     queue.addCall(call);
     this.#calls.set(call, queue);
     return queue;
@@ -137,45 +124,24 @@ export class Dispatcher {
         return;
       }
       const { call, precedingCommitIds } = next;
-      const partition = this.routes.findPartition(call.target);
+      const partition = this.routes.findPartition(call.target.hash);
       if (partition.sendAllowance === 0) {
         partition.waitingQueues.add(queue);
         return;
       }
-      if (call.view && !this.#loader.acceptsRequestTokens) {
-        this.#holdTokenCall(call, queue);
-        return;
-      }
       const connection = this.#pool.getConnection(partition.leader, call.trafficClass);
       if (queue.inFlightCount > 0 && connection !== queue.connection) return;
-      const credits = partition.getCredits(call.view?.token);
-      if (!credits.isOpen && call.needsCredit(credits.isOverloaded || credits.wasLastWithheld)) {
-        credits.addQueue(queue);
+      if (!partition.credits.isOpen && call.needsCredit) {
+        partition.credits.addQueue(queue);
         return;
       }
       if (call.takesCredit) {
-        call.credits = credits;
-        credits.addWrite(call.view?.token);
+        call.credits = partition.credits;
+        call.credits.writeCount++;
       }
       partition.sendAllowance--;
       this.#startAttempt(call, queue, connection, precedingCommitIds, partition.failureCount > 0);
     }
-  }
-
-  /**
-   * A node of 0.4.0 would execute `call` with the rights of the connection. An older map than `call` may precede the
-   * end of the upgrade, so the call waits for a new one.
-   */
-  #holdTokenCall(call: Call, queue: CallQueue): void {
-    if (this.#loader.mapRequestTime >= call.startTime) {
-      const message = "withToken needs a cluster of release 0.5 or later, whose upgrade is finalized";
-      const refusal = { ...createFailure(message), code: pb.ErrorCode.ERROR_CODE_INVALID_ARGUMENT };
-      this.#finish(call, queue, undefined, call.createError(refusal));
-      return;
-    }
-    void this.#loader.refreshRoutes();
-    queue.retryTime = performance.now() + sweepIntervalMs;
-    this.#delayQueue(queue);
   }
 
   #resumeQueues({ waitingQueues }: Partition): void {
@@ -222,14 +188,14 @@ export class Dispatcher {
   }
 
   #reportResult({ target }: Call, address: string, failure: pb.Error | undefined, isLeaderUnconfirmed: boolean): void {
-    if (failure && isLeaderFailure(failure)) this.#failover.reportFailure(target, address, failure);
-    else if (isLeaderUnconfirmed) this.#failover.reportResponse(this.routes.findPartition(target), address);
+    if (failure && isLeaderFailure(failure)) this.#failover.reportFailure(target.hash, address, failure);
+    else if (isLeaderUnconfirmed) this.#failover.reportResponse(this.routes.findPartition(target.hash), address);
   }
 
   #endAttempt(call: Call, queue: CallQueue): void {
     call.attempt = undefined;
     queue.inFlightCount--;
-    call.credits?.removeWrite(call.view?.token);
+    if (call.credits) call.credits.writeCount--;
   }
 
   #abandonAttempt(call: Call, queue: CallQueue, attempt: Attempt): void {
@@ -266,16 +232,16 @@ export class Dispatcher {
   }
 
   #interrupt(call: Call, queue: CallQueue, reason: string): void {
-    const partition = this.routes.findPartition(call.target);
+    const partition = this.routes.findPartition(call.target.hash);
     call.lastFailure = partition.lastFailure ?? call.lastFailure ?? queue.lastFailure;
     if (call.attempt) {
       call.lastFailure = createFailure(`no response from ${call.attempt.connection.address}`);
       // Otherwise, calls that are shorter than a handshake's timeout would never leave a silent address.
       const { connection } = call.attempt;
-      const { target } = call;
+      const { hash } = call.target;
       connection.watchHandshake(partition.firstHash, (failure) => {
         if (!this.#limit.isClosed && isLeaderFailure(failure))
-          this.#failover.reportFailure(target, connection.address, failure);
+          this.#failover.reportFailure(hash, connection.address, failure);
       });
       this.#abandonAttempt(call, queue, call.attempt);
     }
@@ -287,11 +253,11 @@ export class Dispatcher {
     call.response = response;
     this.#calls.delete(call);
     this.#updateSweepTimer();
-    (call.view?.limit ?? this.#limit).releaseCall(call);
+    this.#limit.releaseCall(call);
     if (error) call.reject(error);
     queue.finishCall(call);
     if (queue.isEmpty) {
-      if (call.commitId !== undefined) this.#writeQueues.delete(call.queueKey);
+      if (call.commitId !== undefined) this.#writeQueues.delete(call.target.sessionId);
     } else if (error) {
       // Deferred, so that calls that expire together are not sent in between.
       queueMicrotask(() => this.#advanceQueue(queue));
@@ -306,12 +272,11 @@ export class Dispatcher {
     this.#pool.checkLiveness(now);
     for (const [call, queue] of this.#calls) {
       if (call.signal?.aborted) this.#interrupt(call, queue, abortedReason);
-      else if (queue.awaitedCredits?.isOverloaded && this.#isCreditOverdue(call, now))
-        this.#refuseWaitingCall(call, queue);
+      else if (queue.isWaitingForCredit && this.#isCreditOverdue(call, now)) this.#refuseWaitingCall(call, queue);
       else if (now >= call.deadline) this.#interrupt(call, queue, timeoutReason);
       else this.#checkProgress(call, now);
     }
-    for (const partition of this.routes.partitions) partition.sweepCredits(this.#advanceWaitingQueue);
+    for (const { credits } of this.routes.partitions) credits.sweepCredits(this.#advanceWaitingQueue);
     this.#subscriptions.checkRoutesIfDue(now);
     if (this.#calls.size > 0 || this.#pool.hasPendingIo) this.#sweepTimer.schedule(performance.now() + sweepIntervalMs);
     this.#updateSweepTimer();
@@ -325,17 +290,18 @@ export class Dispatcher {
   }
 
   #isCreditOverdue(call: Call, now: number): boolean {
-    return !call.attempt && call.needsCredit(true) && now >= call.overloadDeadline;
+    const isLate = !call.attempt && call.needsCredit && now >= call.overloadDeadline;
+    return isLate && this.routes.findPartition(call.target.hash).credits.isOverloaded;
   }
 
   #refuseWaitingCall(call: Call, queue: CallQueue): void {
-    if (queue.awaitedCredits) queue.awaitedCredits.hasRefused = true;
+    this.routes.findPartition(call.target.hash).credits.hasRefused = true;
     this.#finish(call, queue, undefined, call.createError(creditRefusal));
   }
 
   #checkProgress(call: Call, now: number): void {
     if (call.attempt && !call.isOverdue(now)) return;
-    const partition = this.routes.findPartition(call.target);
+    const partition = this.routes.findPartition(call.target.hash);
     if (partition.leader === "") void this.#loader.refreshRoutes();
     const address = call.attempt?.connection.address;
     if (address === undefined) return;
@@ -358,11 +324,11 @@ export class Dispatcher {
    * Sends the attempts at former leaders to the confirmed leader, if one of them is overdue. Until then the former
    * leader may still answer, as after a planned transfer, which leaves no outcome unknown.
    */
-  #moveOverdueCalls(partition: Partition, now: number): void {
+  #moveOverdueCalls({ firstHash, lastHash, leader }: Partition, now: number): void {
     const attempts: [Attempt, CallQueue][] = [];
     for (const [{ attempt, target }, queue] of this.#calls) {
-      if (!attempt || attempt.connection.address === partition.leader) continue;
-      if (this.routes.findPartition(target) === partition) attempts.push([attempt, queue]);
+      const isInPartition = target.hash >= firstHash && target.hash <= lastHash;
+      if (attempt && isInPartition && attempt.connection.address !== leader) attempts.push([attempt, queue]);
     }
     if (!attempts.some(([{ call }]) => call.isOverdue(now))) return;
     for (const [attempt, queue] of attempts) {

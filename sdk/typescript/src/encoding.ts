@@ -1,9 +1,7 @@
 // The frames from a client. The field numbers are those of sessions.proto.
 import { frameHeaderSize } from "./frames.js";
-import { writePrefix, writeSetPolicy } from "./policies.js";
 import { FieldWriter } from "./protobuf.js";
 import type * as pb from "./protocol.js";
-import { writeIssueToken, writeListTokens, writeRevokeToken } from "./tokens.js";
 
 /** Bounds the tag and length of a message. */
 const messageOverhead = 5;
@@ -33,7 +31,6 @@ export function encodeHello(
   writer.writeInteger(3, gatewaySeed);
   writer.writeFixed64(5, clusterId);
   writer.writeBytes(6, address);
-  writer.writeInteger(10, 1); // supports_routing_keys
   return finishFrame(writer);
 }
 
@@ -60,12 +57,6 @@ const httpWriters = {
   stat: writeSessionId,
   list: writeList,
   flush: writeSessionId,
-  issueToken: writeIssueToken,
-  revokeToken: writeRevokeToken,
-  listTokens: writeListTokens,
-  setPolicy: writeSetPolicy,
-  getPolicy: writePrefix,
-  getUsage: writePrefix,
 };
 
 /** Encodes the body of an HTTP request, which has about `size` bytes. */
@@ -81,8 +72,7 @@ function finishFrame({ buffer, offset }: FieldWriter): Buffer {
   return buffer.subarray(0, offset);
 }
 
-function writeRequest(writer: FieldWriter, request: pb.Request): void {
-  const { id, operation, precedingCommitIds, timeoutMs, age, token } = request;
+function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, timeoutMs, age }: pb.Request): void {
   writer.writeInteger(1, id);
   // A node of 0.4.0 would ignore the fields of docs/writers.md, but refuses commit_v3 and delete_v2.
   writer.writeMessage(operation.commit && hasWriterFields(operation.commit) ? 16 : 2, operation.commit, writeCommit);
@@ -96,13 +86,6 @@ function writeRequest(writer: FieldWriter, request: pb.Request): void {
   writer.writeMessage(10, age, writeAge);
   writer.writeMessage(14, operation.deletePrefix, writeDeletePrefix);
   writer.writeMessage(20, operation.watchPrefix, writeWatchPrefix);
-  if (token !== undefined) writer.writeBytes(22, token);
-  writer.writeMessage(24, operation.issueToken, writeIssueToken);
-  writer.writeMessage(25, operation.revokeToken, writeRevokeToken);
-  writer.writeMessage(26, operation.listTokens, writeListTokens);
-  writer.writeMessage(30, operation.setPolicy, writeSetPolicy);
-  writer.writeMessage(31, operation.getPolicy, writePrefix);
-  writer.writeMessage(32, operation.getUsage, writePrefix);
 }
 
 function hasWriterFields({ acquireWriter, writerEpoch, sequence, close, ttlMs }: pb.CommitRequest): boolean {
@@ -195,7 +178,6 @@ function writeListPartition(writer: FieldWriter, request: pb.ListPartitionReques
   if (request.isRecent) writer.writeInteger(6, listOrderRecent);
 }
 
-function writeFlushPartition(writer: FieldWriter, request: { firstHash: bigint; sessionId?: string }): void {
+function writeFlushPartition(writer: FieldWriter, request: { firstHash: bigint }): void {
   writer.writeFixed64(1, request.firstHash);
-  writer.writeBytes(2, request.sessionId ?? "");
 }

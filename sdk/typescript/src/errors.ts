@@ -11,7 +11,6 @@ export type ErrorCode =
   | "session_closed"
   | "sequence_gap"
   | "buffer_full"
-  | "quota_exceeded"
   | "unavailable"
   | "store_unavailable"
   | "data_loss"
@@ -41,7 +40,7 @@ export class UnauthenticatedError extends QcommitError {
   readonly code = "unauthenticated";
 }
 
-/** The token's role or prefix, or a policy, does not permit the request. */
+/** The token's role or prefix does not permit the request. */
 export class PermissionDeniedError extends QcommitError {
   readonly code = "permission_denied";
 }
@@ -94,18 +93,6 @@ export class SequenceGapError extends QcommitError {
 /** The cluster's buffer is full, or the client is at `maxInFlightCount` or `maxInFlightBytes`. */
 export class BufferFullError extends QcommitError {
   readonly code = "buffer_full";
-
-  constructor(
-    message: string,
-    readonly retryAfterMs: number,
-  ) {
-    super(message);
-  }
-}
-
-/** A policy's quota refuses the commit. `retryAfterMs` is 0 for `maxBytes`, which no delay resolves. */
-export class QuotaExceededError extends QcommitError {
-  readonly code = "quota_exceeded";
 
   constructor(
     message: string,

@@ -2,7 +2,7 @@ import { getBackoffMs } from "./backoff.js";
 import { overdueDelayMs } from "./call.js";
 import type { ConnectionPool } from "./connection-pool.js";
 import type { RouteLoader } from "./route-loader.js";
-import type { Hashes, Partition, RoutingTable } from "./routing.js";
+import type { Partition, RoutingTable } from "./routing.js";
 import type { pb } from "./wire.js";
 
 /** Allows for a failed leader and one redirect. */
@@ -23,10 +23,10 @@ export class Failover {
     private readonly resumeQueues: (partition: Partition) => void,
   ) {}
 
-  /** Records that `address` failed to serve the partition of `hashes`. */
-  reportFailure(hashes: Hashes, address: string, failure: pb.Error): void {
+  /** Records that `address` failed to serve the partition of `hash`. */
+  reportFailure(hash: bigint, address: string, failure: pb.Error): void {
     if (failure.route) this.routes.applyRoutes([failure.route]);
-    const partition = this.routes.findPartition(hashes);
+    const partition = this.routes.findPartition(hash);
     if (partition.leader !== address) return;
     const hint = failure.route?.leaderAddress;
     partition.leader = hint && hint !== address ? hint : partition.selectNextReplica(address);

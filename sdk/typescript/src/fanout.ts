@@ -1,20 +1,17 @@
-import type { DispatcherView } from "./dispatcher.js";
-import { UnavailableError } from "./errors.js";
-import { allHashes, computeHashes, getKeyRange, type HashFunction } from "./keyspace.js";
-import type { HashRange } from "./routing.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { type HashRange, maxHash } from "./routing.js";
 import type { ListOptions, RequestOptions, SessionList, SessionSummary } from "./types.js";
 import { parseListCursor, recentCursorMarker } from "./validation.js";
 import { getResult } from "./wire.js";
 
+/** Computes the XXH64 hash of a session ID. */
+export type HashFunction = (sessionId: string) => bigint;
+
 /**
- * Calls `visit` concurrently until the calls have covered `total` once. `visit` covers a prefix of
+ * Calls `visit` concurrently until the calls have covered every hash once. `visit` covers a prefix of
  * its range, less than all of it after a split, and returns the last hash covered.
  */
-async function visitPartitions(
-  dispatcher: DispatcherView,
-  total: HashRange,
-  visit: (range: HashRange) => Promise<bigint>,
-): Promise<void> {
+async function visitPartitions(dispatcher: Dispatcher, visit: (range: HashRange) => Promise<bigint>): Promise<void> {
   const visitRange = async (range: HashRange): Promise<void> => {
     const visits = dispatcher.routes.findPartitions(range).map(async (partition) => {
       const firstHash = partition.firstHash > range.firstHash ? partition.firstHash : range.firstHash;
@@ -27,19 +24,19 @@ async function visitPartitions(
     });
     await Promise.all(visits);
   };
-  await visitRange(total);
+  await visitRange({ firstHash: 0n, lastHash: maxHash });
 }
 
-export async function flushPartitions(dispatcher: DispatcherView, options: RequestOptions): Promise<void> {
+export async function flushPartitions(dispatcher: Dispatcher, options: RequestOptions): Promise<void> {
   options = dispatcher.shareDeadline(options);
-  await visitPartitions(dispatcher, allHashes, async ({ firstHash }) => {
+  await visitPartitions(dispatcher, async ({ firstHash }) => {
     const response = await dispatcher.execute({ flushPartition: { firstHash } }, { hash: firstHash }, options);
     return getResult(response, "flushPartition").lastHash;
   });
 }
 
 export async function listSessions(
-  dispatcher: DispatcherView,
+  dispatcher: Dispatcher,
   hashId: HashFunction,
   options: ListOptions,
 ): Promise<SessionList> {
@@ -48,13 +45,8 @@ export async function listSessions(
   let cursor: string | undefined = parseListCursor(options.cursor ?? "", isRecent);
   let entries: Entry[] = [];
   const requestOptions = dispatcher.shareDeadline(options);
-  // With routing keys, consecutive IDs can be in one partition. Each further round therefore asks for more.
-  for (
-    let minLimit = 0;
-    cursor !== undefined && entries.length < limit;
-    minLimit = 4 * Math.max(minLimit, entries.length)
-  ) {
-    const round: RoundOptions = { ...options, prefix, cursor, limit: limit - entries.length, minLimit };
+  while (cursor !== undefined && entries.length < limit) {
+    const round: RoundOptions = { ...options, prefix, cursor, limit: limit - entries.length, minLimit: 0 };
     let page = await listAfterCursor(dispatcher, hashId, requestOptions, round);
     if (isRecent && page.cursor !== undefined && page.entries.length < limit) {
       // A page by recency is one round, because a session that changes between two would be in neither.
@@ -75,7 +67,7 @@ export async function listSessions(
  * `isShort` is true if a partition has ended its scan there because of deleted sessions.
  */
 async function listAfterCursor(
-  dispatcher: DispatcherView,
+  dispatcher: Dispatcher,
   hashId: HashFunction,
   requestOptions: RequestOptions,
   options: RoundOptions,
@@ -83,20 +75,16 @@ async function listAfterCursor(
   const { prefix, cursor: afterSessionId } = options;
   const entries: Entry[] = [];
   let lastEntry: { key: string; cursor: string; isShort: boolean } | undefined;
-  const total = dispatcher.routes.hasRoutingKeys ? getKeyRange(hashId, prefix) : allHashes;
-  await visitPartitions(dispatcher, total, async ({ firstHash, lastHash }) => {
-    // IDs are usually spread evenly over the hashes, so a partition needs little more than its share.
-    const share = (options.limit * Number(lastHash - firstHash)) / Number(total.lastHash - total.firstHash);
+  await visitPartitions(dispatcher, async ({ firstHash, lastHash }) => {
+    // IDs are spread evenly over the hashes, so a partition needs little more than its share.
+    const share = (options.limit * Number(lastHash - firstHash)) / Number(maxHash);
     const limit = Math.min(Math.max(Math.floor(share + 4 * Math.sqrt(share)) + 8, options.minLimit), options.limit);
     const isRecent = options.order === "recent";
     const operation = { listPartition: { firstHash, prefix, afterSessionId, limit, acceptsShortPage: true, isRecent } };
     const page = getResult(await dispatcher.execute(operation, { hash: firstHash }, requestOptions), "listPartition");
-    if (page.hasRoutingKeys) dispatcher.routes.enableRoutingKeys();
-    else if (total !== allHashes) throw new UnavailableError("a restore has turned routing keys off during the list");
     for (const { sortPrefix, ...session } of page.sessions) {
       // The partition can be wider than the range that this visit covers.
-      const hashes = computeHashes(hashId, session.sessionId);
-      const hash = (page.hasRoutingKeys ? hashes.keyedHash : undefined) ?? hashes.hash;
+      const hash = hashId(session.sessionId);
       if (hash < firstHash || hash > lastHash) continue;
       const cursor = sortPrefix + session.sessionId;
       entries.push({ key: getSortKey(cursor), cursor, session });

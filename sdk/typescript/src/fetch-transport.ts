@@ -1,6 +1,5 @@
-// Follows docs/sdk-rules.md and journal/typescript-over-fetch.md#retries-and-failover-over-fetch. Each call is one
-// async function with timers of its own, so the requests of an edge runtime can share a client although each can use
-// only its own timers and sockets.
+// Follows "Over fetch" in docs/sdk-rules.md. Each call is one async function with timers of its own, so the requests
+// of an edge runtime can share a client although each can use only its own timers and sockets.
 import { AttemptSlots } from "./attempt-slots.js";
 import { Call, closedReason, defaultTimeoutMs, minAttemptDurationMs, roundDuration } from "./call.js";
 import { createCursorFormatter } from "./cursor.js";
@@ -49,31 +48,17 @@ export class FetchTransport implements Transport {
   readonly canPipeline = false;
   readonly hashId = computeXxh64;
   readonly #endpoints: HttpEndpoint[];
+  #endpointIndex: number;
   readonly #limit: InFlightLimit;
+  readonly #slots = new AttemptSlots();
+  readonly #calls = new Map<Call, Interruption>();
+  readonly #subscriptions = new Set<Interruption>();
   readonly #lastWrites = new Map<string, LastWrite>();
-  /** The transport from `connect`. The results of `withToken` share the fields below with it. */
-  readonly #root: FetchTransport;
-  #selectedIndex: number;
-  readonly #slots: AttemptSlots;
-  readonly #calls: Map<Call, Interruption>;
-  readonly #subscriptions: Set<Interruption>;
 
-  constructor(
-    private readonly options: ClientOptions,
-    root?: FetchTransport,
-  ) {
+  constructor(private readonly options: ClientOptions) {
     this.#endpoints = options.endpoints.map((url) => new HttpEndpoint(url, options));
+    this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
     this.#limit = new InFlightLimit(options);
-    this.#root = root ?? this;
-    this.#selectedIndex = Math.floor(Math.random() * this.#endpoints.length);
-    this.#slots = root ? root.#slots : new AttemptSlots();
-    this.#calls = root ? root.#calls : new Map<Call, Interruption>();
-    this.#subscriptions = root ? root.#subscriptions : new Set<Interruption>();
-    if (root) this.#lastWrites = root.#lastWrites;
-  }
-
-  withToken(token: string): Transport {
-    return new FetchTransport({ ...this.options, token }, this.#root);
   }
 
   /** Returns once any endpoint has answered, and selects that one. */
@@ -83,7 +68,7 @@ export class FetchTransport implements Transport {
     const interruptions = this.#endpoints.map(() => new Interruption(deadline));
     const failures = new Map<HttpEndpoint, pb.Error>();
     const pings = interruptions.map(async (interruption, rank) => {
-      const index = (this.#root.#selectedIndex + rank) % this.#endpoints.length;
+      const index = (this.#endpointIndex + rank) % this.#endpoints.length;
       const endpoint = this.#endpoints[index] as HttpEndpoint;
       if (rank > 0) await interruption.wait(rank * Math.min(hedgeDelayMs, connectTimeoutMs / 2 / interruptions.length));
       while (interruption.reason === undefined) {
@@ -102,7 +87,7 @@ export class FetchTransport implements Transport {
       throw new UnavailableError(`no endpoint is usable within connectTimeoutMs (${connectTimeoutMs}): ${reasons}`);
     }
     if ("code" in answer.result) throw convertFailure(answer.result);
-    this.#root.#selectedIndex = answer.index;
+    this.#endpointIndex = answer.index;
     return this;
   }
 
@@ -111,16 +96,13 @@ export class FetchTransport implements Transport {
     return new Promise((resolve, reject) => {
       const call = new Call(operation, { sessionId: key, hash: 0n }, timeoutMs, signal, resolve, reject);
       call.isWatch = isWatch;
-      call.view = this.#root === this ? undefined : { token: this.options.token ?? "", limit: this.#limit };
-      this.#limit.isClosed = this.#root.#limit.isClosed;
       if (this.#limit.isFull) this.#releaseAbandonedCalls();
       this.#limit.admitCall(call);
       const interruption = new Interruption(call.deadline, signal);
       this.#calls.set(call, interruption);
-      const { queueKey = key } = call;
-      const previous = call.commitId === undefined ? undefined : this.#lastWrites.get(queueKey);
+      const previous = call.commitId === undefined ? undefined : this.#lastWrites.get(key);
       const completion = this.#runCall(call, interruption, previous).then(resolve, reject);
-      if (call.commitId !== undefined) this.#recordWrite(queueKey, { completion, deadline: call.deadline }, previous);
+      if (call.commitId !== undefined) this.#recordWrite(key, { completion, deadline: call.deadline }, previous);
     });
   }
 
@@ -169,13 +151,12 @@ export class FetchTransport implements Transport {
   }
 
   close(): void {
-    if (this.#root !== this) return;
     this.#limit.isClosed = true;
     for (const task of [...this.#calls.values(), ...this.#subscriptions]) task.interrupt(closedReason);
   }
 
   get #endpoint(): HttpEndpoint {
-    return this.#endpoints[this.#root.#selectedIndex] as HttpEndpoint;
+    return this.#endpoints[this.#endpointIndex] as HttpEndpoint;
   }
 
   #createSessionStream(read: pb.ReadRequest, page: Page): EventStream {
@@ -206,7 +187,7 @@ export class FetchTransport implements Transport {
   }
 
   #releaseCall(call: Call): void {
-    if (this.#calls.delete(call)) (call.view?.limit ?? this.#root.#limit).releaseCall(call);
+    if (this.#calls.delete(call)) this.#limit.releaseCall(call);
   }
 
   async #runCall(call: Call, interruption: Interruption, previous: LastWrite | undefined): Promise<pb.Response> {
@@ -237,14 +218,14 @@ export class FetchTransport implements Transport {
   }
 
   async #runAttempt(call: Call, interruption: Interruption, timeoutMs: number): Promise<pb.Response | pb.Error> {
-    const index = this.#root.#selectedIndex;
+    const index = this.#endpointIndex;
     const { watchPrefix } = call.operation;
     const result = await (watchPrefix
       ? startPrefixStream(this.#endpoint, watchPrefix, interruption, timeoutMs)
       : postOperation(this.#endpoint, call, interruption, timeoutMs));
     if (!("code" in result)) return result;
-    if (isLeaderFailure(result) && this.#root.#selectedIndex === index && interruption.reason === undefined) {
-      this.#root.#selectedIndex = (index + 1) % this.#endpoints.length;
+    if (isLeaderFailure(result) && this.#endpointIndex === index && interruption.reason === undefined) {
+      this.#endpointIndex = (index + 1) % this.#endpoints.length;
     }
     if (result.code === pb.ErrorCode.ERROR_CODE_NOT_LEADER) return createFailure(result.message);
     // HTTP does not carry the age of a call, so a late replay can be that of this call's own earlier attempt.
@@ -274,16 +255,14 @@ async function postOperation(
   const waitMs = call.updateWait(now);
   const { name, body } = encodeOperation(call.operation, call.size);
   const request = {
-    path: name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`),
+    path: name === "deletePrefix" ? "delete_prefix" : name,
     body,
     // The node gives up before the client does, because only its refusal proves that a write had no effect.
     nodeTimeoutMs: roundDuration(waitMs + Math.min(timeoutMs, 0.8 * (call.deadline - now - waitMs))),
     silenceTimeoutMs: waitMs + 1.25 * timeoutMs + body.length / minUploadBytesPerMs,
   };
   const result = await endpoint.exchange(request, interruption);
-  if ("code" in result) return result;
-  if (name === "setPolicy" || name === "getPolicy") return decodeResult("policy", result);
-  return decodeResult(name === "getUsage" ? "usage" : name, result);
+  return "code" in result ? result : decodeResult(name, result);
 }
 
 async function startPrefixStream(

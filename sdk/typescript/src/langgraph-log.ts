@@ -1,37 +1,4 @@
-// The records of a LangGraph thread, and their index. The Python saver writes the same format.
-//
-// Each message is a JSON record with `formatVersion` 2. A checkpoint that is stored out of order, as in a newest-first
-// copy, has version 3, which release 0.4.0 refuses. Another version, or an unknown `kind`, is an error. In the session
-// ID, only `%` and the control characters of the thread ID are escaped.
-//
-// The first record has an `owner`: the saver's prefix and the escaped thread ID. A new session's metadata has the
-// prefix's size in bytes, as in `{"langgraphPrefixSize":10}`. Unless that matches, a deletion reads the `owner` first.
-// For a session without such metadata that cannot be another saver's, it proceeds if the record is unreadable, which in
-// an outage of the object store can take the client's timeout.
-//
-// A record has one of these kinds:
-// - `checkpoint`: A checkpoint, its metadata, and the values of its new channel versions. Its `follows` has the greater
-//   IDs that it follows, in descending order, and checkpoints are sorted by that list with their own ID appended. A
-//   `successorId` names an earlier record that it precedes. So does a `concurrentId`, if that record was created later:
-//   at its commit time less its `age`, or at its `creationTime` if that is earlier, both in milliseconds. `clockId`
-//   identifies the writing process. Release 0.4.0 detects overlapping runs by `generation`, which exceeds that of every
-//   checkpoint at the run's start. A record of release 0.4.0 or earlier has no `follows`, and keeps the order that its
-//   release gave it. In TypeScript, `emptyVersions` has the versions of a copied thread that have no value. After a
-//   prune, the first one has the last 1,000 `prunedIds`.
-// - `writes`: The pending writes of one task.
-// - `chunks`: Concatenated chunks of up to about 2 KiB, with their `sizes` and their random `ids` of 12 characters.
-// - `part`, `reference`: A `reference` stands for a record above 16 MiB, whose JSON is the concatenated `text` of the
-//   parts with its `id`.
-// - `begin`, `end`: Enclose a write of several commits. Without the `end` it is ignored, and the next writer truncates
-//   it.
-//
-// A value has the serializer's `type`, bytes as `text` or `base64`, and a `depth`. To decode it, replace each chunk ID
-// in the bytes by its chunk, `depth` times.
-//
-// The TypeScript saver also reads format 1, which has a second session of whole values and a percent-encoded thread ID.
-// The first use of such a thread reads all its values, and the first write converts it. `await saver.migrateThreads()`
-// converts all. If a prefix delete follows an interrupted conversion, the thread is empty, and its next use or
-// `migrateThreads` deletes the old sessions.
+// The records of a LangGraph thread, and their index. Each record is one JSON message.
 import { type ChannelVersions, compareWritesSortKeys, writesSortKey } from "@langchain/langgraph-checkpoint";
 import type { SessionState } from "./cached-session.js";
 import { ChunkIndex, type ChunksRecord, formatVersion, type StoredValue } from "./langgraph-chunks.js";

@@ -62,25 +62,7 @@ async function runInCall<Result>(call: RunnerCall, operation: () => Promise<Resu
   }
 }
 
-/**
- * A `Session` of the OpenAI Agents SDK. Each item is one JSON message, and each change is atomic.
- *
- * - A `Uint8Array` is stored as `{"$qcommit_base64": "..."}`, and a property that is `undefined` is omitted. `getItems`
- *   and `popItem` skip a message that is not a JSON object.
- * - A run needs no resume token if its state was never serialized, it keeps its session object, and it stores a tool's
- *   result before it compacts, as after an approval.
- * - A run's append is a compare-and-swap. After another writer's commit it reads the history and tries again, up to 100
- *   times.
- * - A subclass can override `getItems` and `addItems` with any parameters. An override of
- *   `replaceHistoryWithCompaction` or `applyHistoryTransaction` must forward `runContext`.
- * - An override of `addItems` can trim the history, because its removals count as the run's own. Prefer `replaceItems`,
- *   since `clearSession` followed by `addItems` is not atomic. In an override of `getItems`, only the removals during a
- *   run's first read count as its own. Elsewhere, pass `runContext` to `clearSession` or `popItem`. A run that removes
- *   items after another writer's append cannot compact.
- * - A session that wraps this one must also forward `acceptsRunContext`, `getItemsWithCompactionOwnership`,
- *   `addItemsWithCompactionOwnership` and `runCompaction`. Otherwise its compactions are refused.
- * - To compact outside a run, call `replaceItems` with `expectedVersion`.
- */
+/** A `Session` of the OpenAI Agents SDK. Each item is one JSON message, and each change is atomic. */
 export class QcommitSession
   implements
     SessionHistoryRewriteAwareSession,

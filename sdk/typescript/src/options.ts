@@ -196,21 +196,6 @@ export const deletePrefixSchema: Schema<types.DeletePrefixOptions> = {
   ...requestSchema,
 };
 
-export const issueTokenSchema: Schema<types.IssueTokenOptions> = {
-  prefix: validateKey,
-  ttlMs: validateInteger,
-  ...requestSchema,
-};
-
-export const setPolicySchema: Schema<types.SetPolicyOptions> = {
-  retentionMs: validateInteger,
-  readOnly: validateBoolean,
-  hold: validateBoolean,
-  maxBytes: validateInteger,
-  maxCommitsPerS: validateInteger,
-  ...requestSchema,
-};
-
 export const listSchema: Schema<types.ListOptions> = {
   prefix: validateKey,
   order(name, value) {

@@ -21,7 +21,6 @@ export enum ErrorCode {
   ERROR_CODE_WRITER_FENCED = 15,
   ERROR_CODE_SESSION_CLOSED = 16,
   ERROR_CODE_SEQUENCE_GAP = 17,
-  ERROR_CODE_QUOTA_EXCEEDED = 18,
 }
 
 export interface DeleteRequest {
@@ -87,40 +86,6 @@ export interface DeletePrefixResponse extends types.DeletePrefixResult {
   cursor: string;
 }
 
-export interface SetPolicyRequest extends Omit<types.SetPolicyOptions, keyof types.RequestOptions> {
-  prefix: string;
-  expectedRevision?: number;
-}
-
-export interface PolicyResponse {
-  policy: types.Policy;
-  revision: number;
-}
-
-export interface IssueTokenRequest {
-  name: string;
-  role: types.Role;
-  prefix?: string;
-  ttlMs?: number;
-  retrySecret: string;
-}
-
-/** It is a dry run if `tokenId` is empty. */
-export interface RevokeTokenRequest {
-  name: string;
-  tokenId: string;
-}
-
-export interface RevokeTokenResponse {
-  revoked: boolean;
-  tokenId: string;
-}
-
-export interface ListTokensResponse {
-  tokens: types.TokenSummary[];
-  cursor: string;
-}
-
 /** Has exactly one property. */
 export interface Operation {
   commit?: CommitRequest;
@@ -129,14 +94,8 @@ export interface Operation {
   read?: ReadRequest;
   stat?: { sessionId: string };
   listPartition?: ListPartitionRequest;
-  flushPartition?: { firstHash: bigint; sessionId?: string };
+  flushPartition?: { firstHash: bigint };
   watchPrefix?: WatchPrefixRequest;
-  issueToken?: IssueTokenRequest;
-  revokeToken?: RevokeTokenRequest;
-  listTokens?: { cursor: string };
-  setPolicy?: SetPolicyRequest;
-  getPolicy?: { prefix: string };
-  getUsage?: { prefix: string };
   /** Over HTTP, these replace the two operations on a partition. */
   list?: ListRequest;
   flush?: { sessionId: string };
@@ -148,8 +107,6 @@ export interface Request {
   readonly precedingCommitIds: readonly string[];
   readonly timeoutMs?: number;
   readonly age?: WriteAge;
-  /** Replaces the token of the connection. */
-  readonly token?: string;
 }
 
 export interface WriteAge {
@@ -166,7 +123,6 @@ export interface ListPartitionResponse {
   hasMore: boolean;
   lastHash: bigint;
   lastScannedId?: string;
-  hasRoutingKeys?: boolean;
   nextVersion: number;
 }
 
@@ -180,11 +136,6 @@ export interface Results {
   listPartition: ListPartitionResponse;
   flushPartition: { lastHash: bigint };
   watchPrefix: types.ChangePage;
-  issueToken: types.IssuedToken;
-  revokeToken: RevokeTokenResponse;
-  listTokens: ListTokensResponse;
-  policy: PolicyResponse;
-  usage: types.Usage;
   list: types.SessionList;
   flush: object;
 }
@@ -235,7 +186,6 @@ export interface Route extends WatchedRoute {
   leaderAddress: string;
   isSenderLeading: boolean;
   fallbackAddresses: string[];
-  hasRoutingKeys?: boolean;
 }
 
 export interface WatchedRoutes {
@@ -247,5 +197,4 @@ export interface Routes extends WatchedRoutes {
   routes: Route[];
   clusterId: bigint;
   originId: bigint;
-  acceptsRequestTokens?: boolean;
 }

@@ -10,9 +10,6 @@ const minRefreshIntervalMs = 200;
 
 /** Loads the partition map, and binds the client to the cluster of the first one. */
 export class RouteLoader {
-  acceptsRequestTokens = false;
-  /** The start of the refresh that returned the map. */
-  mapRequestTime = -Infinity;
   #originId = 0n;
   #refresh: Promise<void> | undefined;
   #refreshTime = -Infinity;
@@ -65,7 +62,6 @@ export class RouteLoader {
   /** Applies the first map of the client's cluster, or else that of a restore at an endpoint. */
   async #updateRoutes(addresses: readonly string[], timeoutMs: number): Promise<pb.Error[]> {
     const restoredMaps: pb.Routes[] = [];
-    const requestTime = performance.now();
     const result = await this.pool.loadRoutes(addresses, timeoutMs, (address, map) => {
       this.#hasAnswer = true;
       if (map.routes.length === 0) {
@@ -77,7 +73,7 @@ export class RouteLoader {
       return createFailure(`${address} belongs to cluster ${formatId(map.clusterId)}, expected ${expectedId}`);
     });
     const map = Array.isArray(result) ? restoredMaps[0] : result;
-    if (map) this.#applyMap(map, requestTime);
+    if (map) this.#applyMap(map);
     return Array.isArray(result) ? result : [];
   }
 
@@ -85,16 +81,13 @@ export class RouteLoader {
     return this.dialer.clusterId !== 0n && clusterId !== this.dialer.clusterId;
   }
 
-  #applyMap(map: pb.Routes, requestTime: number): void {
+  #applyMap(map: pb.Routes): void {
     const isRestore = this.#isForeign(map);
     const obsoleteConnections = isRestore ? this.pool.removeConnections() : [];
     if (isRestore) this.table.forgetLeaders();
     this.dialer.clusterId = map.clusterId;
     this.#originId = map.originId;
     this.dialer.hasGateways = map.hasGateways;
-    // A finalization is permanent, but a node that was cut off during it has an outdated map.
-    this.acceptsRequestTokens = map.acceptsRequestTokens === true || (this.acceptsRequestTokens && !isRestore);
-    this.mapRequestTime = requestTime;
     this.table.applyRoutes(map.routes);
     for (const connection of obsoleteConnections) {
       connection.close(createFailure(`${connection.address}: the cluster was replaced by a restore`));

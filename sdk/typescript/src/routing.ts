@@ -10,12 +10,6 @@ export interface HashRange {
   lastHash: bigint;
 }
 
-/** `keyedHash`, if present, replaces `hash` in a cluster with routing keys. */
-export interface Hashes {
-  hash: bigint;
-  keyedHash?: bigint;
-}
-
 /** A range that is not known to span several of the cluster's partitions. */
 export class Partition implements HashRange {
   /** Set from a failure until a response or an announcement. */
@@ -29,10 +23,6 @@ export class Partition implements HashRange {
   sendAllowance: number;
   readonly waitingQueues = new Set<CallQueue>();
   readonly credits = new CreditWindow();
-  /** Bounds the tokens with one write each, which windows of their own could not. */
-  readonly #sharedCredits = new CreditWindow(new Set());
-  /** The windows of the calls with a token of their own, while they are in use. */
-  readonly #tokenCredits = new Map<string, CreditWindow>();
   backoffTimer: NodeJS.Timeout | undefined;
   watchTime = -Infinity;
   /** The replicas, if `addresses` has gateways. */
@@ -46,24 +36,6 @@ export class Partition implements HashRange {
     public leader: string,
   ) {
     this.sendAllowance = leader === "" ? 0 : Infinity;
-  }
-
-  /** A token gets its own window for a call beside its write in the shared one. */
-  getCredits(token: string | undefined): CreditWindow {
-    if (token === undefined) return this.credits;
-    let credits = this.#tokenCredits.get(token);
-    if (!credits && !this.#sharedCredits.writingTokens?.has(token)) return this.#sharedCredits;
-    if (!credits) this.#tokenCredits.set(token, (credits = new CreditWindow()));
-    return credits;
-  }
-
-  sweepCredits(advanceQueue: (queue: CallQueue) => void): void {
-    this.credits.sweepCredits(advanceQueue);
-    this.#sharedCredits.sweepCredits(advanceQueue);
-    for (const [token, credits] of this.#tokenCredits) {
-      credits.sweepCredits(advanceQueue);
-      if (credits.writeCount === 0 && credits.isOpen) this.#tokenCredits.delete(token);
-    }
   }
 
   /** Returns the addresses in turn, and `failedAddress` only if there is no other. */
@@ -81,14 +53,12 @@ export class Partition implements HashRange {
 /** The client's partition map. It covers every hash, and only becomes finer, because partitions never merge. */
 export class RoutingTable {
   readonly partitions = [new Partition(0n, maxHash, [], "")];
-  /** Only a restore can turn them off. */
-  hasRoutingKeys = false;
 
   /** `resumeQueues` receives each partition whose waiting queues may be able to continue. */
   constructor(private readonly resumeQueues: (partition: Partition) => void) {}
 
-  findPartition({ hash, keyedHash = hash }: Hashes): Partition {
-    return this.partitions[this.#findIndex(this.hasRoutingKeys ? keyedHash : hash)] as Partition;
+  findPartition(hash: bigint): Partition {
+    return this.partitions[this.#findIndex(hash)] as Partition;
   }
 
   /** Returns the partitions that overlap `range`. */
@@ -100,7 +70,6 @@ export class RoutingTable {
   applyRoutes(routes: readonly pb.Route[]): void {
     const changed: Partition[] = [];
     for (const route of routes) {
-      if (route.hasRoutingKeys) this.enableRoutingKeys();
       const [firstAddress] = route.addresses;
       if (firstAddress === undefined || route.firstHash > route.lastHash) continue;
       changed.push(...this.#splitAt(route.firstHash), ...this.#splitAt(route.lastHash + 1n));
@@ -119,14 +88,7 @@ export class RoutingTable {
     for (const partition of changed) this.resumeQueues(partition);
   }
 
-  enableRoutingKeys(): void {
-    if (this.hasRoutingKeys) return;
-    this.hasRoutingKeys = true;
-    for (const partition of this.partitions) this.resumeQueues(partition);
-  }
-
   forgetLeaders(): void {
-    this.hasRoutingKeys = false;
     for (const partition of this.partitions) {
       partition.leader = "";
       partition.sendAllowance = 0;
@@ -136,7 +98,7 @@ export class RoutingTable {
 
   /** Makes `hash` a partition boundary, and returns the partition that has shrunk, if any. */
   #splitAt(hash: bigint): Partition[] {
-    const left = this.findPartition({ hash });
+    const left = this.findPartition(hash);
     if (left.firstHash === hash || hash > maxHash) return [];
     const right = new Partition(hash, left.lastHash, left.addresses, left.leader);
     this.partitions.splice(this.#findIndex(hash) + 1, 0, right);

@@ -1,7 +1,7 @@
 // The subscriptions of the framed protocol, by the rules of docs/subscriptions.md.
 import type { Connection } from "./connection.js";
 import { Interruption } from "./interruption.js";
-import type { Hashes, Partition, RoutingTable } from "./routing.js";
+import type { Partition, RoutingTable } from "./routing.js";
 import type { Subscription } from "./transport.js";
 import type { pb } from "./wire.js";
 
@@ -22,7 +22,7 @@ export class FramedSubscription implements Subscription {
 
   constructor(
     private readonly set: SubscriptionSet,
-    readonly hashes: Hashes,
+    readonly hash: bigint,
     private readonly signal: AbortSignal | undefined,
   ) {}
 
@@ -86,7 +86,7 @@ export class SubscriptionSet {
 
   addSubscription(subscription: FramedSubscription, address: string): void {
     this.members.add(subscription);
-    this.watchFollowers(this.routes.findPartition(subscription.hashes), address, performance.now());
+    this.watchFollowers(this.routes.findPartition(subscription.hash), address, performance.now());
   }
 
   countWaiters(delta: number): void {
@@ -101,7 +101,7 @@ export class SubscriptionSet {
   checkRoutes(now: number): void {
     this.#checkTime = now;
     for (const subscription of this.members) {
-      const partition = this.routes.findPartition(subscription.hashes);
+      const partition = this.routes.findPartition(subscription.hash);
       const address = subscription.source?.connection.address ?? "";
       if (partition.leader === address || partition.isLeaderGuessed) this.watchFollowers(partition, address, now);
       else subscription.cancel();

@@ -21,8 +21,6 @@ export interface Transport {
   subscribe(operation: pb.Operation, key: string, options: RequestOptions): Subscription;
   list(options: ListOptions): Promise<SessionList>;
   flush(sessionId: string | undefined, options: RequestOptions): Promise<void>;
-  /** Returns a transport for the calls of `token`, which shares the connections and ends with this one. */
-  withToken(token: string): Transport;
-  /** Fails the incomplete requests. It does nothing for a result of `withToken`. */
+  /** Fails the incomplete requests. */
   close(): void;
 }

@@ -178,37 +178,6 @@ export interface WatchPage extends Page {
   cursor: string;
 }
 
-/** The parts of a policy that `setPolicy` changes. It keeps the others. 0 and false restrict nothing. */
-export interface SetPolicyOptions extends RequestOptions {
-  /** A session is deleted this long after its last commit. */
-  retentionMs?: number;
-  /** Refuses commits, and allows deletes. */
-  readOnly?: boolean;
-  /** Refuses every removal, and suspends expiry. */
-  hold?: boolean;
-  /** A quota for the `sizeBytes` of the prefix. */
-  maxBytes?: number;
-  maxCommitsPerS?: number;
-}
-
-/** The restrictions of the sessions whose IDs start with `prefix`. */
-export interface Policy extends Required<Omit<SetPolicyOptions, keyof RequestOptions>> {
-  prefix: string;
-  /** The policies of shorter prefixes, which apply too. */
-  inherited: Policy[];
-}
-
-/** The result of `getUsage`. */
-export interface Usage {
-  sessionCount: number;
-  /** The uncompressed size of the sessions' messages. */
-  sizeBytes: number;
-  /** The sizes of their IDs and metadata, plus 1 for each message. `maxBytes` also limits this. */
-  overheadBytes: number;
-  /** The sessions that `sizeBytes` omits, because messages of unknown size are lost. */
-  damagedSessionCount: number;
-}
-
 /** The options of `deletePrefix`. `timeoutMs` applies to each page of 1,000 sessions. */
 export interface DeletePrefixOptions extends RequestOptions {
   /** Counts the sessions and deletes none. */
@@ -271,29 +240,4 @@ export interface ListOptions extends RequestOptions {
 export interface SessionList {
   sessions: SessionSummary[];
   cursor?: string;
-}
-
-/** Each role includes the ones before it. */
-export type Role = "metrics" | "read-only" | "read-write" | "admin";
-
-/** The options of `issueToken`. */
-export interface IssueTokenOptions extends RequestOptions {
-  /** Limits the token to the session IDs that start with it. */
-  prefix?: string;
-  /** The token expires this long after it is issued. */
-  ttlMs?: number;
-}
-
-/** The cluster keeps only a digest of `token`, so it cannot be shown again. */
-export interface IssuedToken {
-  token: string;
-  expiryTime?: Date;
-}
-
-/** The rights of a token. An empty `prefix` selects every session. */
-export interface TokenSummary {
-  name: string;
-  role: Role;
-  prefix: string;
-  expiryTime?: Date;
 }

@@ -63,7 +63,6 @@ export function convertFailure(failure: pb.Error): errors.QcommitError {
   if (code === pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT)
     return new errors.VersionConflictError(message, currentVersion);
   if (code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) return new errors.BufferFullError(message, retryAfterMs);
-  if (code === pb.ErrorCode.ERROR_CODE_QUOTA_EXCEEDED) return new errors.QuotaExceededError(message, retryAfterMs);
   return new (errorClasses[code] ?? errors.UnavailableError)(message);
 }
 

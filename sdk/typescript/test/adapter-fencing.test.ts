@@ -91,16 +91,3 @@ test("every write of a replaced Claude store is fenced", async () => {
     [{ type: "first" }],
   ]);
 });
-
-test("a prefix with a routing key works in the adapters, beside their default prefixes", async () => {
-  const key = { projectKey: "routed", sessionId: "session" };
-  const stores = [undefined, "{user-7}/claude/"].map((prefix) => new QcommitSessionStore(cluster.client, { prefix }));
-  for (const [index, store] of stores.entries()) await store.append(key, [{ type: `${index}` }]);
-  for (const [index, store] of stores.entries()) {
-    expect(await store.load(key)).toEqual([{ type: `${index}` }]);
-    expect(await store.listSessions("routed")).toMatchObject([{ sessionId: "session" }]);
-  }
-  await createChat(new QcommitSaver(cluster.client, { prefix: "{user-7}/langgraph/" })).runTurn("thread", "1");
-  await new QcommitSession(cluster.client, "{user-7}/openai").addItems([{ role: "user", content: "a" }]);
-  expect((await cluster.client.deletePrefix("{user-7}/")).deletedCount).toBe(3);
-});

@@ -23,7 +23,7 @@ test("fallback addresses follow the gateways", () => {
   const route = { firstHash: 0n, lastHash: maxHash, addresses: ["gateway"], leaderAddress: "", isSenderLeading: false };
   table.applyRoutes([{ ...route, fallbackAddresses: ["replica"] }]);
   table.applyRoutes([{ ...route, fallbackAddresses: [] }]);
-  expect(table.findPartition({ hash: 0n }).selectNextReplica("gateway")).toBe("replica");
+  expect(table.findPartition(0n).selectNextReplica("gateway")).toBe("replica");
 });
 
 test("a list after a split has one deadline, and does not wait for the partition map", async () => {

@@ -48,7 +48,6 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     leaderAddress: "b:2",
     isSenderLeading: integer > 0,
     fallbackAddresses: ["c:3"],
-    hasRoutingKeys: true,
   };
   const code = generated.ErrorCode.ERROR_CODE_NOT_LEADER;
   const error = {
@@ -112,22 +111,15 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
         lastHash,
         lastScannedId: "é",
         nextVersion: version,
-        hasRoutingKeys: true,
       },
     },
-    { flushPartition: { lastHash } as generated.FlushPartitionResponse },
+    { flushPartition: { lastHash } },
     { error },
   ];
   const responses = results.map(
     (result) => ({ id: version, isSubscribed: true, withholdsCredit: true, ...result }) as generated.Response,
   );
-  const routes = {
-    routes: [route],
-    hasGateways: integer > 0,
-    clusterId: firstHash,
-    originId: lastHash,
-    acceptsRequestTokens: true,
-  };
+  const routes = { routes: [route], hasGateways: integer > 0, clusterId: firstHash, originId: lastHash };
   return { responses, error, routes, announcedRoutes: [route], pushes: [], endedIds: [version, 1n] };
 }
 
@@ -142,7 +134,6 @@ test("encodes a Hello", () => {
     gatewaySeed: 2 ** 32 - 1,
     tokenName: "",
     address: "node-1:7400",
-    supportsRoutingKeys: true,
     clusterId: lastHash,
   };
   const frame = encodeHello(hello.token, true, hello.gatewaySeed, hello.clusterId, hello.address);
@@ -164,7 +155,7 @@ test.each(integers)("encodes every operation with integers from %i", (id) => {
     { read: { sessionId: "b", ...range, waitMs: 60_000, sizeLimit: 65_536 } },
     { stat: { sessionId: "c" } },
     { listPartition: { firstHash, prefix: "d", afterSessionId: "e", limit: 10_000, acceptsShortPage: true } },
-    { flushPartition: { firstHash, sessionId: "{é}" } },
+    { flushPartition: { firstHash } },
   ];
   const precedingCommitIds = ["f", "é"];
   expect(

@@ -75,9 +75,7 @@ test("counts a handshake that fails after its call has timed out", async () => {
   const status = dispatcher.execute({ stat: { sessionId: "s" } }, { hash: 0n }, { timeoutMs: 30 });
   await expect(status).rejects.toThrow("timed out");
   (await accepted)[0].destroy();
-  await expect
-    .poll(() => dispatcher.routes.findPartition({ hash: 0n }).failureCount, { timeout: 20_000 })
-    .toBeGreaterThan(0);
+  await expect.poll(() => dispatcher.routes.findPartition(0n).failureCount, { timeout: 20_000 }).toBeGreaterThan(0);
 });
 
 /** Returns a dispatcher whose only route has a name for the leader, which `lookup` resolves. */

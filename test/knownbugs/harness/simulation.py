@@ -6,12 +6,12 @@ import subprocess
 SEED_COUNT = 120
 
 
-def find_failure(workspace, expected_text, test_name, *flags, first_seed=1, seed_count=SEED_COUNT):
+def find_failure(workspace, expected_text, test_name, *flags, first_seed=1):
     """Returns the first line with expected_text that any seed prints, or None. Any other failure is an error."""
     binary = workspace.get_path("simulation.test")
     directory = os.path.join(os.path.dirname(__file__), "../../simulation")
     subprocess.run(["go", "test", "-c", "-o", binary], cwd=directory, check=True)
-    for seed in range(first_seed, first_seed + seed_count):
+    for seed in range(first_seed, first_seed + SEED_COUNT):
         arguments = [binary, "-test.run", test_name, "-seed", str(seed), "-seeds", "1", *flags]
         result = subprocess.run(arguments, capture_output=True, text=True, check=False)
         for line in result.stdout.splitlines():

@@ -61,7 +61,6 @@
   steps:
     - respond: [{withholds_credit: true}]
     - run: {}
-    - sleep: 100ms # A sweep finds unused credit.
     - hold_requests: 0
     - start: {session: "a#", count: 50}
     - start: {operation: read, messages: [""]}
@@ -82,12 +81,10 @@
 - name: a call without credit is refused after half of its timeout, and the newest call is then sent first
   steps:
     - respond: [{withholds_credit: true, is_repeated: true}]
+    - run: {}
     - hold_requests: 0
-    - start: {session: "a#", count: 2}
+    - start: {session: a}
     - wait_for_attempt_count: 2
-    - release_one_request: 0 # The other one keeps the window full, so that no sweep finds unused credit.
-    - wait_for_results: {pending_count: 1}
-    - sleep: 100ms
     - start: {session: older, timeout_ms: 100000}
     - start: {session: "b#", count: 20, timeout_ms: 2000, error: unavailable}
     - start: {session: newer, timeout_ms: 300000}
@@ -129,16 +126,3 @@
     - release_requests: 0
     - wait_for_results: {}
     - expect_traffic: {attempt_count: [19, 19]}
-
-- name: a read does not wait for silent writes
-  steps:
-    - hold_requests: 0
-    - start: {session: "a#", count: 4, timeout_ms: 60000}
-    - wait_for_watch_count: 2
-    - sleep: 500ms
-    - start: {session: "b#", count: 5, timeout_ms: 60000}
-    - start: {operation: read, session: a0, messages: [""], timeout_ms: 60000}
-    - wait_for_attempt_count: 5
-    - expect_traffic: {attempt_count: [5, 5]}
-    - release_requests: 0
-    - wait_for_results: {}

@@ -16,7 +16,6 @@ from ._errors import (
     OutcomeUnknownError,
     PermissionDeniedError,
     QCommitError,
-    QuotaExceededError,
     SequenceGapError,
     SessionClosedError,
     StoreUnavailableError,
@@ -26,7 +25,6 @@ from ._errors import (
     VersionConflictError,
     WriterFencedError,
 )
-from ._policies import Policy, Usage
 from ._results import (
     ChangePage,
     CommitResult,
@@ -37,7 +35,6 @@ from ._results import (
     SessionStat,
     SessionSummary,
 )
-from ._tokens import IssuedToken, TokenSummary
 from ._writer import AsyncWriter
 
 __all__ = [
@@ -53,14 +50,11 @@ __all__ = [
     "HistoryChangedError",
     "IncompleteDeleteError",
     "InvalidArgumentError",
-    "IssuedToken",
     "ListPage",
     "NotFoundError",
     "OutcomeUnknownError",
     "PermissionDeniedError",
-    "Policy",
     "QCommitError",
-    "QuotaExceededError",
     "ReadPage",
     "SequenceGapError",
     "SessionChange",
@@ -69,11 +63,9 @@ __all__ = [
     "SessionSummary",
     "StoreUnavailableError",
     "TLSConfig",
-    "TokenSummary",
     "TooLargeError",
     "UnauthenticatedError",
     "UnavailableError",
-    "Usage",
     "VersionConflictError",
     "Writer",
     "WriterFencedError",

@@ -1,13 +1,12 @@
 """The asyncio client."""
 
-import copy
 import functools
 import math
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Literal, Self
 
 from ._call import MAX_SMALL_SIZE, Call, StreamClass
-from ._credentials import Credentials, TLSConfig, parse_token
+from ._credentials import Credentials, TLSConfig
 from ._cursor import Position
 from ._delete_prefix import delete_pages
 from ._dispatcher import Dispatcher
@@ -15,7 +14,6 @@ from ._dispatcher_pool import DispatcherPool
 from ._errors import InvalidArgumentError
 from ._executor import Executor
 from ._fanout import create_flush_call, flush_partitions, list_sessions
-from ._policies import Policy, Usage, change_policy, convert_policy, fetch_policy, fetch_usage
 from ._results import (
     ChangePage,
     CommitResult,
@@ -28,12 +26,10 @@ from ._results import (
     convert_page,
     convert_stat,
 )
-from ._tokens import IssuedToken, TokenSummary, issue_token, list_tokens, revoke_token
 from ._validation import (
     check_commit_id,
     check_control_characters,
     check_flag,
-    check_lifetime,
     check_limit,
     check_messages,
     check_positive,
@@ -88,49 +84,8 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """Fail the incomplete requests and close the connections. On a result of `with_token` it does nothing."""
-        if not self._executor.token:
-            await self._executor.close()
-
-    def with_token(self, token: str) -> Self:
-        """Return a client that has the rights and the fair share of `token`, and uses the connections of this one.
-
-        It is cheap, and needs no `close`. This client's own token must be valid too, but needs no right to a session.
-        """
-        if not (token := parse_token(token)):
-            raise ValueError("token is empty")
-        view = copy.copy(self)
-        view._executor = type(self._executor)(self._executor.dispatchers, token)
-        return view
-
-    async def issue_token(
-        self,
-        name: str,
-        role: Literal["metrics", "read-only", "read-write", "admin"],
-        prefix: str = "",
-        *,
-        ttl: float | None = None,
-        timeout: float | None = None,
-    ) -> IssuedToken:
-        """Return a new token, once every node accepts it. `ttl` is in seconds. It needs the admin role.
-
-        It raises `VersionConflictError` if an unexpired token has `name`.
-        """
-        issue = pb.IssueTokenRequest(
-            name=check_text("name", name),
-            role=check_text("role", role),
-            prefix=check_text("prefix", prefix),
-            ttl_ms=0 if ttl is None else check_lifetime("ttl", ttl),
-        )
-        return await issue_token(self._executor, issue, self._get_timeout(timeout))
-
-    async def revoke_token(self, name: str, *, timeout: float | None = None) -> bool:
-        """Return once no node serves the token, with False if none had `name`. It needs the admin role."""
-        return await revoke_token(self._executor, check_text("name", name), self._get_timeout(timeout))
-
-    async def list_tokens(self, *, timeout: float | None = None) -> Sequence[TokenSummary]:
-        """Return all tokens, sorted by name. `timeout` applies to each page of 1,000. It needs the admin role."""
-        return await list_tokens(self._executor, self._get_timeout(timeout))
+        """Fail the incomplete requests and close the connections."""
+        await self._executor.close()
 
     async def commit(
         self,
@@ -231,42 +186,6 @@ class AsyncClient:
         if cursor is not None:
             check_text("cursor", cursor, _MAX_CURSOR_SIZE)
         return await delete_pages(self._executor, prefix, cursor or "", dry_run, self._get_timeout(timeout))
-
-    async def set_policy(
-        self,
-        prefix: str,
-        *,
-        retention: float | None = None,
-        read_only: bool | None = None,
-        hold: bool | None = None,
-        max_bytes: int | None = None,
-        max_commits_per_s: int | None = None,
-        timeout: float | None = None,
-    ) -> Policy:
-        """Change the given parts of a prefix's policy, and return once no node acts on the old one.
-
-        0 and False remove a part. `retention` is in seconds. It needs the admin role. After `OutcomeUnknownError`,
-        repeat the call.
-        """
-        change = pb.SetPolicyRequest(
-            prefix=check_text("prefix", prefix),
-            retention_ms=None if retention is None else check_lifetime("retention", retention),
-            read_only=None if read_only is None else check_flag("read_only", read_only),
-            hold=None if hold is None else check_flag("hold", hold),
-            max_bytes=None if max_bytes is None else check_unsigned("max_bytes", max_bytes),
-        )
-        if max_commits_per_s is not None:
-            change.max_commits_per_s = check_unsigned("max_commits_per_s", max_commits_per_s)
-        return await change_policy(self._executor, change, self._get_timeout(timeout))
-
-    async def get_policy(self, prefix: str, *, timeout: float | None = None) -> Policy:
-        """Return the policy of exactly `prefix`, with those that it inherits. It needs the admin role."""
-        check_text("prefix", prefix)
-        return convert_policy(await fetch_policy(self._executor, prefix, self._get_timeout(timeout)))
-
-    async def get_usage(self, prefix: str = "", *, timeout: float | None = None) -> Usage:
-        """Count the sessions with `prefix`, and the uncompressed bytes of their messages."""
-        return await fetch_usage(self._executor, check_text("prefix", prefix), self._get_timeout(timeout))
 
     async def read(
         self,

@@ -113,13 +113,6 @@ class Client:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def with_token(self, token: str) -> Self:
-        """Return a client that has the rights and the fair share of `token`, and uses the connections of this one."""
-        view = copy.copy(self)
-        view._async_client = self._async_client.with_token(token)
-        view._inline_client = self._inline_client.with_token(token)
-        return view
-
     close = _wrap_method(AsyncClient.close)
     acquire_writer = _wrap_acquisition(AsyncClient.acquire_writer)
     commit = _wrap_method(AsyncClient.commit)
@@ -133,9 +126,3 @@ class Client:
     list = _wrap_method(AsyncClient.list)
     list_all = _wrap_iterator(AsyncClient.list_all)
     flush = _wrap_method(AsyncClient.flush)
-    issue_token = _wrap_method(AsyncClient.issue_token)
-    revoke_token = _wrap_method(AsyncClient.revoke_token)
-    list_tokens = _wrap_method(AsyncClient.list_tokens)
-    set_policy = _wrap_method(AsyncClient.set_policy)
-    get_policy = _wrap_method(AsyncClient.get_policy)
-    get_usage = _wrap_method(AsyncClient.get_usage)

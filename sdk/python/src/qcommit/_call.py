@@ -8,8 +8,9 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol
 
+from xxhash import xxh64_intdigest
+
 from ._errors import OutcomeUnknownError, QCommitError, create_exception, create_unavailable_error, is_backpressure
-from ._keyspace import compute_hashes
 from .v1 import sessions_pb2 as pb
 
 if TYPE_CHECKING:
@@ -52,6 +53,10 @@ def generate_commit_ids() -> Iterator[str]:
         yield f"qc1-{time.time_ns() // 1000:014x}-{suffix:x}"
 
 
+def hash_session_id(session_id: str) -> int:
+    return xxh64_intdigest(session_id.encode())
+
+
 class StreamClass(enum.IntEnum):
     """Each class has its own connection, so that large transfers do not delay small commits."""
 
@@ -84,7 +89,6 @@ class Call:
         "first_send_wall_time",
         "future",
         "has_caller_commit_id",
-        "hashes",
         "is_leader_unconfirmed",
         "is_outcome_unknown",
         "is_pending",
@@ -95,6 +99,7 @@ class Call:
         "queue_key",
         "request",
         "response",
+        "session_hash",
         "session_id",
         "size",
         "start_time",
@@ -102,7 +107,6 @@ class Call:
         "stream_class",
         "takes_credit",
         "timeout",
-        "token",
     )
 
     future: ResponseFuture
@@ -133,10 +137,8 @@ class Call:
     ) -> None:
         self.request = request
         self.session_id = session_id
-        self.hashes = compute_hashes(session_id)
+        self.session_hash = hash_session_id(session_id)
         self.timeout = timeout
-        # Replaces the token of the connection, unless it is empty.
-        self.token = ""
         self.stream_class = stream_class
         self.is_write = is_write
         # A large write would keep the small ones waiting for its transfer.
@@ -161,17 +163,9 @@ class Call:
         # True from the submission until the completion.
         self.is_pending = False
 
-    def set_token(self, token: str) -> None:
-        """The writes of different tokens are not ordered, so that one token's waiting writes delay no other's."""
-        self.token = token
-        if self.is_write:
-            self.queue_key = (token, self.session_id)
-
     def fill_request(self, request: pb.Request, now: float) -> None:
         """Write the current attempt into an element of a batch."""
         request.id = self.attempt_id
-        if self.token:
-            request.token = self.token
         request.timeout_ms = _convert_to_milliseconds(self.deadline - now)
         if self.request is not None:
             request.MergeFrom(self.request)
@@ -228,10 +222,6 @@ class Call:
         exception = OutcomeUnknownError(f"the change may have taken effect; {advice} {name}: {error.message}")
         exception.commit_id, exception.is_expired, exception.is_fenced = self.commit_id, error.is_expired, is_fenced
         return exception
-
-    def is_throttled(self, error: pb.Error) -> bool:
-        """Report whether a quota for the rate has refused a sequence, whose failure would end its writer."""
-        return self.sequence > 0 and error.code == pb.ERROR_CODE_QUOTA_EXCEEDED and error.retry_after_ms > 0
 
     def create_timeout_error(self, partition_error: pb.Error | None) -> pb.Error:
         error = self.last_error

@@ -30,24 +30,19 @@ class TLSConfig:
             raise ValueError("key_file is set without certificate_file")
 
 
-def parse_token(token: object) -> str:
-    if not isinstance(token, str):
-        raise create_type_error("token", token, "str")
-    token = token.strip()
-    if not re.fullmatch(r"[!-~]*", token):
-        raise ValueError("token contains a character other than printable ASCII")
-    if len(token) > _MAX_TOKEN_SIZE:
-        raise ValueError(f"token has {len(token)} bytes; the limit is {_MAX_TOKEN_SIZE}")
-    return token
-
-
 class Credentials:
     """`token` is empty and `ssl_context` is None if the client has none."""
 
     def __init__(self, token: str | None, tls: TLSConfig | None) -> None:
+        if token is not None and not isinstance(token, str):
+            raise create_type_error("token", token, "str")
         if tls is not None and not isinstance(tls, TLSConfig):
             raise create_type_error("tls", tls, "qcommit.TLSConfig")
-        self.token = "" if token is None else parse_token(token)
+        self.token = (token or "").strip()
+        if not re.fullmatch(r"[!-~]*", self.token):
+            raise ValueError("token contains a character other than printable ASCII")
+        if len(self.token) > _MAX_TOKEN_SIZE:
+            raise ValueError(f"token has {len(self.token)} bytes; the limit is {_MAX_TOKEN_SIZE}")
         self.ssl_context = None
         if tls is not None:
             with get_process().openssl_lock:

@@ -26,12 +26,9 @@ class CreditWindow:
     write_count = 0
     # These are true from withheld credit, and from the failure of a waiting call, until a sweep finds unused credit.
     is_overloaded = has_refused = False
-    # Describes the last response to a write.
-    _was_last_withheld = False
     # The sweeps since the last response, or since the last one without a write in flight.
     _silent_sweep_count = 0
     _limit = math.inf
-    _min_limit = 1
     # True while a waiting queue has its turn.
     _is_spending = False
 
@@ -41,32 +38,21 @@ class CreditWindow:
     def is_open(self) -> bool:
         return self.write_count < self._limit and (self._is_spending or not self.waiting_queues)
 
-    def add_queue(self, queue: CallQueue) -> None:
-        if queue.awaited_credits is None:
-            queue.awaited_credits, self.waiting_queues[queue] = self, None
-
-    def add_write(self, token: str) -> None:
-        self.write_count += 1
-
-    def remove_write(self, token: str) -> None:
-        self.write_count -= 1
-
     def add_response(self, response: pb.Response) -> None:
-        """Precede the end of the answered attempt, which is a write."""
-        is_refused = response.HasField("error") and is_overload(response.error)
-        self._was_last_withheld = response.withholds_credit or is_refused
-        if self._was_last_withheld:
-            self._limit = max(self._min_limit, min(self._limit, self.write_count) - 1)
+        """End the attempt of a write."""
+        if response.withholds_credit or (response.HasField("error") and is_overload(response.error)):
+            self._limit = max(1, min(self._limit, self.write_count) - 1)
             self.is_overloaded = True
         else:
             self._limit += 1
+        self.write_count -= 1
         self._silent_sweep_count = 0
 
     def spend_credits(self, advance_queue: Callable[[CallQueue], None]) -> None:
         while self.waiting_queues and self.write_count < self._limit:
             # In a lasting overload, arrival order would send each call just before it is refused.
             queue, _ = self.waiting_queues.popitem(last=self.has_refused)
-            queue.awaited_credits, self._is_spending = None, True
+            self._is_spending = True
             advance_queue(queue)
             self._is_spending = False
 
@@ -80,33 +66,9 @@ class CreditWindow:
         if self.write_count < self._limit:
             self.is_overloaded = self.has_refused = False
 
-    def is_overdue(self, call: Call, now: float) -> bool:
-        """Report whether `call`, whose queue waits here, has too little time left for a certain response."""
-        is_waiting = self.is_overloaded and not call.attempt_id and call.response is None
-        return is_waiting and now >= call.get_overload_deadline() and self.needs_credit(call)
 
-    def needs_credit(self, call: Call) -> bool:
-        """A short read waits too if credit was withheld. A write with an unknown outcome can no longer be refused."""
-        if call.is_write:
-            return call.takes_credit and not call.is_outcome_unknown
-        is_withheld = self.is_overloaded or self._was_last_withheld
-        return is_withheld and bool(call.session_id) and not call.get_wait_duration()
-
-
-class SharedCreditWindow(CreditWindow):
-    """Bounds the tokens with one write each, which windows of their own could not."""
-
-    # Leaves credit for the other tokens beside the slow write of one.
-    _min_limit = 2
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.writing_tokens: set[str] = set()
-
-    def add_write(self, token: str) -> None:
-        self.write_count += 1
-        self.writing_tokens.add(token)
-
-    def remove_write(self, token: str) -> None:
-        self.write_count -= 1
-        self.writing_tokens.discard(token)
+def needs_credit(call: Call) -> bool:
+    """A short read waits too, but takes no credit. A write with an unknown outcome can no longer be refused."""
+    if call.is_write:
+        return call.takes_credit and not call.is_outcome_unknown
+    return bool(call.session_id) and not call.get_wait_duration()

@@ -4,8 +4,8 @@ import re
 from collections.abc import Awaitable
 from dataclasses import dataclass
 
+from ._call import hash_session_id
 from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
-from ._keyspace import hash_session_id
 from ._results import ReadPage
 from ._validation import check_session_id, check_text
 

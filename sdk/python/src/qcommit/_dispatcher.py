@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from ._call import Call, WriterCall, add_jitter, generate_commit_ids, get_backoff
 from ._credentials import Credentials
-from ._credits import CREDIT_REFUSAL
+from ._credits import CREDIT_REFUSAL, CreditWindow, needs_credit
 from ._errors import UnavailableError, create_unavailable_error, is_backpressure, is_leader_error, is_overload
 from ._failover import Failover
 from ._interruption import detect_interruption
@@ -21,10 +21,6 @@ _SWEEP_INTERVAL = 0.025
 # a definite buffer_full into outcome_unknown.
 _MIN_ATTEMPT_DURATION = 0.05
 CLOSED_MESSAGE = "the client is closed"
-_TOKEN_REFUSAL = pb.Error(
-    code=pb.ERROR_CODE_INVALID_ARGUMENT,
-    message="with_token needs a cluster of release 0.5 or later, whose upgrade is finalized",
-)
 
 
 class Dispatcher:
@@ -42,8 +38,6 @@ class Dispatcher:
         self._commit_ids = generate_commit_ids()
         # None while there is no call, so that an idle client never wakes up.
         self._sweep_timer: asyncio.TimerHandle | None = None
-        # No sweep drops the windows of tokens while the client is idle.
-        self._has_token_credits = False
         self._is_closed = False
 
     async def execute_call(self, call: Call) -> pb.Response:
@@ -74,15 +68,10 @@ class Dispatcher:
             self._commit_ids = generate_commit_ids()
         if call.is_write and not call.commit_id and not call.sequence:
             call.commit_id = next(self._commit_ids)
-        key, partition = call.queue_key, self.router.find_partition(call.hashes)
-        credits, is_routed = partition.credits, bool(partition.leader)
-        if call.token:
-            self._has_token_credits = True
-            credits, is_routed = partition.get_credits(call.token), is_routed and self.router.accepts_request_tokens
-        if key not in self._queues and is_routed and not partition.failure_count and credits.is_open():
-            self._queues[key], call.is_leader_unconfirmed, call.credits = call, False, credits
-            if call.takes_credit:
-                credits.add_write(call.token)
+        key, partition = call.queue_key, self.router.find_partition(call.session_hash)
+        if key not in self._queues and partition.leader and not partition.failure_count and partition.credits.is_open():
+            self._queues[key], call.is_leader_unconfirmed, call.credits = call, False, partition.credits
+            call.credits.write_count += call.takes_credit
             stream = self._pool.get_stream(partition.leader, call.stream_class)
             stream.start_attempt(call, self._handle_response, is_idle)
         else:
@@ -114,7 +103,7 @@ class Dispatcher:
                 for call in list(queue):
                     queue.remove_call(call)
         for partition in self.router.partitions:
-            partition.reset_credits()
+            partition.credits = CreditWindow()
         if self._sweep_timer is not None:
             self._sweep_timer.cancel()
             self._sweep_timer = None
@@ -148,10 +137,6 @@ class Dispatcher:
         if not self._queues and self._sweep_timer is not None:
             self._sweep_timer.cancel()
             self._sweep_timer = None
-            if self._has_token_credits:
-                self._has_token_credits = False
-                for partition in self.router.partitions:
-                    partition.token_credits.clear()
 
     @detect_interruption
     def _advance_queue(self, queue: CallQueue) -> None:
@@ -171,42 +156,25 @@ class Dispatcher:
         self._advance_queue(queue)
 
     def _send_call(self, queue: CallQueue, call: Call) -> bool:
-        partition = self.router.find_partition(call.hashes)
+        partition = self.router.find_partition(call.session_hash)
         if not partition.send_allowance:
             partition.waiting_queues[queue] = None
             if not partition.leader:
                 self.router.refresh_routes()
             return False
-        if call.token and not self.router.accepts_request_tokens:
-            # A node of 0.4.0 would execute the call with the rights of the connection.
-            if self.router.map_request_time >= call.start_time:
-                self.loop.call_soon(self._refuse_token, call)
-            else:
-                # The upgrade may have been finalized since the map was fetched.
-                self.router.refresh_routes()
-                queue.is_scheduled = True
-                self.loop.call_later(_SWEEP_INTERVAL, self._end_delay, queue)
-            return False
         stream = self._pool.get_stream(partition.leader, call.stream_class)
         if queue.in_flight_count and stream is not queue.stream:
             return False
-        credits = partition.get_credits(call.token)
-        if not credits.is_open() and credits.needs_credit(call):
-            credits.add_queue(queue)
+        if not partition.credits.is_open() and needs_credit(call):
+            partition.credits.waiting_queues[queue] = None
             return False
-        call.credits = credits
-        if call.takes_credit:
-            credits.add_write(call.token)
+        call.credits = partition.credits
+        call.credits.write_count += call.takes_credit
         partition.send_allowance -= 1
         call.attempt_time, call.is_leader_unconfirmed = time.monotonic(), partition.failure_count > 0
         stream.start_attempt(call, self._handle_response)
         queue.record_attempt(call, stream)
         return True
-
-    @detect_interruption
-    def _refuse_token(self, call: Call) -> None:
-        if not call.attempt_id:
-            self._fail_call(call, _TOKEN_REFUSAL)
 
     def _complete_successes(self, queue: CallQueue) -> None:
         while (call := queue.get_first_call()) and call.response is not None:
@@ -228,14 +196,13 @@ class Dispatcher:
         credits = call.credits
         if call.takes_credit:
             credits.add_response(response)
-            credits.remove_write(call.token)
         self._apply_response(call, response)
         if credits.waiting_queues:
             credits.spend_credits(self._advance_queue)
 
     def _apply_response(self, call: Call, response: pb.Response) -> None:
         if call.is_leader_unconfirmed and not is_leader_error(response.error):
-            self._failover.report_response(self.router.find_partition(call.hashes), call.stream.address)
+            self._failover.report_response(self.router.find_partition(call.session_hash), call.stream.address)
         is_error = response.HasField("error")
         if not is_error and self._queues[call.queue_key] is call:
             call.is_pending = False
@@ -245,7 +212,7 @@ class Dispatcher:
             return
         queue = self._get_queue(call.queue_key)
         if is_error and is_leader_error(response.error):
-            self._failover.report_failure(call.hashes, call.stream.address, response.error)
+            self._failover.report_failure(call.session_hash, call.stream.address, response.error)
         queue.in_flight_count -= 1
         if is_error:
             self._handle_error(call, queue, response.error)
@@ -271,7 +238,7 @@ class Dispatcher:
         if error.code == pb.ERROR_CODE_OUT_OF_ORDER or (error.required_size and call.remove_size_limit()):
             queue.record_refusal()
             self._advance_queue(queue)
-        elif is_backpressure(error) or call.is_throttled(error):
+        elif is_backpressure(error):
             self._handle_backpressure(call, queue, error)
         elif not is_leader_error(error):
             self._fail_call(call, error)
@@ -301,8 +268,7 @@ class Dispatcher:
     def _abandon_attempt(self, call: Call, queue: CallQueue) -> None:
         is_sent = call.stream.abandon_attempt(call)
         call.is_outcome_unknown |= is_sent and call.is_write
-        if call.takes_credit:
-            call.credits.remove_write(call.token)
+        call.credits.write_count -= call.takes_credit
         queue.in_flight_count -= 1
 
     def _fail_call(self, call: Call, error: pb.Error) -> None:
@@ -326,10 +292,9 @@ class Dispatcher:
         queue = self._get_queue(call.queue_key)
         queue.remove_call(call)
         if queue.get_first_call() is None:
-            partition = self.router.find_partition(call.hashes)
+            partition = self.router.find_partition(call.session_hash)
             partition.waiting_queues.pop(queue, None)
-            if queue.awaited_credits is not None:
-                queue.awaited_credits.waiting_queues.pop(queue, None)
+            partition.credits.waiting_queues.pop(queue, None)
             self._remove_queue(call.queue_key)
 
     @detect_interruption
@@ -339,11 +304,9 @@ class Dispatcher:
         now = time.monotonic()
         self._pool.check_liveness(now)
         for call in self._list_calls():
-            partition = self.router.find_partition(call.hashes)
-            queue = self._queues.get(call.queue_key)
-            credits = queue.awaited_credits if isinstance(queue, CallQueue) else None
-            if credits is not None and credits.is_overdue(call, now):
-                credits.has_refused = True
+            partition = self.router.find_partition(call.session_hash)
+            if partition.credits.is_overloaded and self._is_credit_overdue(call, partition.credits, now):
+                partition.credits.has_refused = True
                 self._fail_call(call, CREDIT_REFUSAL)
             elif now >= call.deadline and call.is_pending:
                 call.last_error = self._get_queue(call.queue_key).last_error or call.last_error
@@ -356,7 +319,11 @@ class Dispatcher:
                 else:
                     self._move_overdue_calls(partition, now)
         for partition in self.router.partitions:
-            partition.sweep_credits(self._advance_queue)
+            partition.credits.sweep_credits(self._advance_queue)
+
+    def _is_credit_overdue(self, call: Call, credits: CreditWindow, now: float) -> bool:
+        is_late = not call.attempt_id and now >= call.get_overload_deadline() and call.response is None
+        return is_late and self._queues.get(call.queue_key) in credits.waiting_queues and needs_credit(call)
 
     def _handle_announcement(self, address: str, route: pb.Route) -> None:
         self.router.apply_routes([route])
@@ -371,11 +338,7 @@ class Dispatcher:
 
         Until then the former leader may still answer, as after a planned transfer, which leaves no outcome unknown.
         """
-        calls = [
-            call
-            for call in self._list_calls()
-            if _is_at_former_leader(call, partition) and self.router.find_partition(call.hashes) is partition
-        ]
+        calls = [call for call in self._list_calls() if _is_at_former_leader(call, partition)]
         if not any(call.is_overdue(now) for call in calls):
             return
         for call in calls:
@@ -387,7 +350,8 @@ class Dispatcher:
 
 
 def _is_at_former_leader(call: Call, partition: Partition) -> bool:
-    return call.attempt_id != 0 and call.stream.address != partition.leader
+    is_in_partition = partition.first_hash <= call.session_hash <= partition.last_hash
+    return is_in_partition and call.attempt_id != 0 and call.stream.address != partition.leader
 
 
 def _is_unsent(call: Call, error: pb.Error) -> bool:

@@ -20,7 +20,7 @@ class UnauthenticatedError(QCommitError):
 
 
 class PermissionDeniedError(QCommitError):
-    """The token's role or prefix, or a policy, does not permit the request."""
+    """The token's role or prefix does not permit the request."""
 
 
 class NotFoundError(QCommitError):
@@ -53,12 +53,6 @@ class SequenceGapError(QCommitError):
 
 class BufferFullError(QCommitError):
     """The cluster rejected the write until the timeout. `retry_after` is its suggested delay in seconds."""
-
-    retry_after: float = 0.0
-
-
-class QuotaExceededError(QCommitError):
-    """A policy's quota refuses the commit. `retry_after` is the suggested delay in seconds, or 0 for `max_bytes`."""
 
     retry_after: float = 0.0
 
@@ -113,7 +107,6 @@ _EXCEPTION_TYPES: dict[int, type[QCommitError]] = {
     pb.ERROR_CODE_SESSION_CLOSED: SessionClosedError,
     pb.ERROR_CODE_SEQUENCE_GAP: SequenceGapError,
     pb.ERROR_CODE_BUFFER_FULL: BufferFullError,
-    pb.ERROR_CODE_QUOTA_EXCEEDED: QuotaExceededError,
     pb.ERROR_CODE_STORE_UNAVAILABLE: StoreUnavailableError,
     pb.ERROR_CODE_DATA_LOSS: DataLossError,
     **dict.fromkeys(LEADER_ERROR_CODES, UnavailableError),
@@ -127,7 +120,7 @@ def create_exception(error: pb.Error) -> QCommitError:
         exception.current_version = error.current_version
     elif isinstance(exception, SequenceGapError):
         exception.expected_sequence = error.expected_sequence
-    elif isinstance(exception, (BufferFullError, QuotaExceededError)):
+    elif isinstance(exception, BufferFullError):
         exception.retry_after = error.retry_after_ms / 1000
     return exception
 

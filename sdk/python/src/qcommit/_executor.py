@@ -8,7 +8,6 @@ from typing import Any, TypeVar, TypeVarTuple
 from ._call import Call
 from ._dispatcher import Dispatcher
 from ._dispatcher_pool import DispatcherPool
-from ._dispatcher_view import DispatcherView
 from ._errors import UnavailableError
 from ._loop_thread import LoopThread, WakeupChain, await_coroutine, call_unless_closed
 from ._process import get_process
@@ -45,14 +44,10 @@ class _RemoteFuture:
 class Executor:
     """For callers on an event loop."""
 
-    def __init__(self, dispatchers: DispatcherPool, token: str = "") -> None:
+    def __init__(self, dispatchers: DispatcherPool) -> None:
         self.dispatchers = dispatchers
-        # Unless empty, the executor belongs to a result of `with_token`, which does not own `dispatchers`.
-        self.token = token
 
     def execute_call(self, call: Call) -> Awaitable[pb.Response]:
-        if self.token:
-            call.set_token(self.token)
         loop = asyncio.get_running_loop()
         dispatcher = self.dispatchers.get_dispatcher(loop)
         if dispatcher.loop is loop:
@@ -60,10 +55,10 @@ class Executor:
         return self._execute_in_background(dispatcher, call)
 
     async def run_function(
-        self, function: Callable[[DispatcherView, *_Arguments], Coroutine[Any, Any, _T]], *arguments: *_Arguments
+        self, function: Callable[[Dispatcher, *_Arguments], Coroutine[Any, Any, _T]], *arguments: *_Arguments
     ) -> _T:
         """Run `function` on the loop of the caller's dispatcher."""
-        dispatcher = DispatcherView(self.get_dispatcher(), self.token)
+        dispatcher = self.get_dispatcher()
         return await self.run_coroutine(function(dispatcher, *arguments), dispatcher.loop)
 
     def get_dispatcher(self) -> Dispatcher:
@@ -114,8 +109,6 @@ class BlockingExecutor(Executor):
     """Its coroutines block the thread instead of suspending, so they need no event loop."""
 
     async def execute_call(self, call: Call) -> pb.Response:
-        if self.token:
-            call.set_token(self.token)
         loop_thread = _get_other_loop_thread()
         dispatcher = self.dispatchers.get_dispatcher(loop_thread.loop)
         completion = threading.Lock()

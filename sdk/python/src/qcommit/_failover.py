@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 
 from ._call import OVERDUE_DELAY, get_backoff
-from ._keyspace import Hashes
 from ._router import Partition, Router
 from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
@@ -25,10 +24,10 @@ class Failover:
         self._pool = pool
         self._resume_queues = resume_queues
 
-    def report_failure(self, hashes: Hashes, address: str, error: pb.Error) -> None:
-        """Record that `address` failed to serve the partition of `hashes`."""
+    def report_failure(self, session_hash: int, address: str, error: pb.Error) -> None:
+        """Record that `address` failed to serve the partition of `session_hash`."""
         self._router.apply_routes([error.route])
-        partition = self._router.find_partition(hashes)
+        partition = self._router.find_partition(session_hash)
         if partition.leader != address:
             return
         partition.leader, partition.is_leader_guessed, partition.last_error = error.route.leader_address, True, error

@@ -6,10 +6,10 @@ import operator
 import time
 from collections.abc import Callable
 
-from ._call import Call, StreamClass
-from ._dispatcher_view import DispatcherView
-from ._keyspace import ALL_HASHES, compute_hashes, get_key_range, hash_session_id
+from ._call import Call, StreamClass, hash_session_id
+from ._dispatcher import Dispatcher
 from ._results import ListPage, SessionSummary, convert_time
+from ._router import HASH_COUNT
 from ._validation import RECENT_CURSOR_MARKER
 from .v1 import sessions_pb2 as pb
 
@@ -19,23 +19,15 @@ _MAX_CONCURRENT_CALL_COUNT = 128
 class _FanOut:
     """All its calls share one deadline."""
 
-    def __init__(self, dispatcher: DispatcherView, timeout: float, prefix: str = "") -> None:
+    def __init__(self, dispatcher: Dispatcher, timeout: float) -> None:
         self._dispatcher = dispatcher
-        self._key_range = get_key_range(prefix)
         self._timeout = timeout
         self._deadline = time.monotonic() + timeout
 
-    def get_range(self) -> range:
-        """Return the hashes of the prefix. Before the first partition map, a list guesses that it has routing keys."""
-        router = self._dispatcher.router
-        return self._key_range if router.has_routing_keys or not router.partitions[0].addresses else ALL_HASHES
-
-    async def visit_partitions(
-        self, total: range, create_request: Callable[[range], pb.Request]
-    ) -> list[tuple[range, pb.Response]]:
-        """Return responses that together cover `total`, each with the range that its request was for."""
+    async def visit_partitions(self, create_request: Callable[[range], pb.Request]) -> list[tuple[range, pb.Response]]:
+        """Return responses that together cover every hash, each with the range that its request was for."""
         results: list[tuple[range, pb.Response]] = []
-        remaining = [total]
+        remaining = [range(HASH_COUNT)]
         router = self._dispatcher.router
 
         async def run_worker(ranges: list[range]) -> None:
@@ -43,8 +35,6 @@ class _FanOut:
                 hashes = ranges.pop()
                 response = await self._execute_request(create_request(hashes), hashes.start)
                 results.append((hashes, response))
-                if response.list_partition.has_routing_keys and not router.has_routing_keys:
-                    router.apply_routes([pb.Route(has_routing_keys=True)])
                 next_hash = max(response.list_partition.last_hash, response.flush_partition.last_hash) + 1
                 if next_hash < hashes.stop:
                     # The partition has split. The new map lets a later round visit its parts concurrently.
@@ -64,27 +54,26 @@ class _FanOut:
 
     async def _execute_request(self, request: pb.Request, first_hash: int) -> pb.Response:
         call = Call(request, "", self._timeout, StreamClass.LARGE_READS)
-        call.hashes, call.deadline = (first_hash, first_hash), self._deadline
+        call.session_hash, call.deadline = first_hash, self._deadline
         return await self._dispatcher.execute_call(call)
 
 
 def create_flush_call(session_id: str, timeout: float) -> Call:
-    request = _create_flush_request(hash_session_id(session_id), session_id)
-    return Call(request, session_id, timeout, StreamClass.LARGE_READS)
+    return Call(_create_flush_request(hash_session_id(session_id)), session_id, timeout, StreamClass.LARGE_READS)
 
 
-async def flush_partitions(dispatcher: DispatcherView, timeout: float) -> None:
-    await _FanOut(dispatcher, timeout).visit_partitions(ALL_HASHES, lambda hashes: _create_flush_request(hashes.start))
+async def flush_partitions(dispatcher: Dispatcher, timeout: float) -> None:
+    await _FanOut(dispatcher, timeout).visit_partitions(lambda hashes: _create_flush_request(hashes.start))
 
 
 async def list_sessions(
-    dispatcher: DispatcherView, query: pb.ListRequest, cursor: str, limit: int, timeout: float
+    dispatcher: Dispatcher, query: pb.ListRequest, cursor: str, limit: int, timeout: float
 ) -> ListPage:
-    fan_out = _FanOut(dispatcher, timeout, query.prefix)
+    fan_out = _FanOut(dispatcher, timeout)
     sessions: list[tuple[str, SessionSummary]] = []
-    start_cursor, min_limit = cursor, 0
+    start_cursor = cursor
     while True:
-        found, cursor, is_short = await _list_after(fan_out, query, cursor, limit - len(sessions), min_limit)
+        found, cursor, is_short = await _list_after(fan_out, query, cursor, limit - len(sessions))
         if query.order and cursor and len(found) < limit:
             # A page by recency is one round, because a session that changes between two would be in neither.
             found, cursor, is_short = await _list_after(fan_out, query, start_cursor, limit, min_limit=limit)
@@ -95,12 +84,10 @@ async def list_sessions(
             cursor = RECENT_CURSOR_MARKER + cursor
         if len(sessions) == limit or not cursor or is_short or query.order:
             return ListPage([session for _, session in sessions], cursor or None)
-        # With routing keys, consecutive IDs can be in one partition. Each further round therefore asks for more.
-        min_limit = 4 * max(min_limit, len(sessions))
 
 
-def _create_flush_request(first_hash: int, session_id: str = "") -> pb.Request:
-    return pb.Request(flush_partition=pb.FlushPartitionRequest(first_hash=first_hash, session_id=session_id))
+def _create_flush_request(first_hash: int) -> pb.Request:
+    return pb.Request(flush_partition=pb.FlushPartitionRequest(first_hash=first_hash))
 
 
 def _get_sort_key(session: pb.SessionSummary) -> str:
@@ -115,11 +102,10 @@ async def _list_after(
     That key is "" if there are no more. The third result is true if a partition has ended its scan there because of
     deleted sessions. Each partition is asked for at least `min_limit`.
     """
-    total = fan_out.get_range()
 
     def create_request(hashes: range) -> pb.Request:
-        # IDs are usually spread evenly over the hashes, so a partition needs little more than its share.
-        share = expected_count * (hashes.stop - hashes.start) / (total.stop - total.start)
+        # IDs are spread evenly over the hashes, so a partition needs little more than its share.
+        share = expected_count * (hashes.stop - hashes.start) / HASH_COUNT
         limit = min(max(int(share + 4 * math.sqrt(share)) + 8, min_limit), expected_count)
         request = pb.ListPartitionRequest(
             first_hash=hashes.start,
@@ -131,11 +117,7 @@ async def _list_after(
         )
         return pb.Request(list_partition=request)
 
-    responses = await fan_out.visit_partitions(total, create_request)
-    if total != ALL_HASHES and not all(response.list_partition.has_routing_keys for _, response in responses):
-        total = ALL_HASHES
-        responses = await fan_out.visit_partitions(total, create_request)
-    pages = [(hashes, response.list_partition) for hashes, response in responses]
+    pages = [(hashes, response.list_partition) for hashes, response in await fan_out.visit_partitions(create_request)]
     # The order of code points equals the nodes' order of UTF-8 bytes.
     last_keys = (page.last_scanned_id or _get_sort_key(page.sessions[-1]) for _, page in pages if page.has_more)
     last_key = min(last_keys, default="")
@@ -147,7 +129,7 @@ async def _list_after(
             if last_key and key > last_key:
                 break
             # The partition can be wider than the range.
-            if hashes.start <= compute_hashes(session_id)[page.has_routing_keys] < hashes.stop:
+            if hashes.start <= hash_session_id(session_id) < hashes.stop:
                 update_time = convert_time(session.update_time)
                 summary = SessionSummary(session_id, session.version, update_time, session.metadata or None)
                 sessions.append((key, summary))

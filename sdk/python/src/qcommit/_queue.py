@@ -2,14 +2,10 @@
 
 from collections import OrderedDict
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
 from ._call import Call, WriterCall
 from ._stream import Stream
 from .v1 import sessions_pb2 as pb
-
-if TYPE_CHECKING:
-    from ._credits import CreditWindow
 
 _MAX_PRECEDING_COMMIT_ID_COUNT = 16
 
@@ -35,8 +31,6 @@ class CallQueue:
     last_error: pb.Error | None = None
     # True while a callback is scheduled to advance the queue.
     is_scheduled = False
-    # Has the queue among its waiting ones.
-    awaited_credits: "CreditWindow | None" = None
     _is_recovering = False
     # Bounds in_flight_count. It restarts at 1 after a refusal and grows with each success, so that a
     # long queue is not resent whole for every refusal.

@@ -7,14 +7,14 @@ import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 
-from ._credits import CreditWindow, SharedCreditWindow
+from ._credits import CreditWindow
 from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
-from ._keyspace import HASH_COUNT, Hashes
 from ._queue import CallQueue
 from ._route_refresh import RouteRefresh
 from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
 
+HASH_COUNT = 1 << 64
 _MIN_REFRESH_INTERVAL = 0.2
 _DISCOVERED_ADDRESS_COUNT = 3
 
@@ -42,31 +42,7 @@ class Partition:
         # The number of attempts that may start. The other queues wait in arrival order.
         self.send_allowance = math.inf if leader else 0
         self.waiting_queues: dict[CallQueue, None] = {}
-        self.reset_credits()
-
-    def reset_credits(self) -> None:
-        self.credits, self._shared_credits = CreditWindow(), SharedCreditWindow()
-        # The windows of the calls with a token of their own, while they are in use.
-        self.token_credits: dict[str, CreditWindow] = {}
-
-    def get_credits(self, token: str) -> CreditWindow:
-        """A token gets its own window for a call beside its write in the shared one."""
-        if not token:
-            return self.credits
-        credits = self.token_credits.get(token)
-        if credits is None:
-            if token not in self._shared_credits.writing_tokens:
-                return self._shared_credits
-            credits = self.token_credits[token] = CreditWindow()
-        return credits
-
-    def sweep_credits(self, advance_queue: Callable[[CallQueue], None]) -> None:
-        self.credits.sweep_credits(advance_queue)
-        self._shared_credits.sweep_credits(advance_queue)
-        for token, credits in list(self.token_credits.items()):
-            credits.sweep_credits(advance_queue)
-            if not credits.write_count and not credits.waiting_queues:
-                del self.token_credits[token]
+        self.credits = CreditWindow()
 
     def cancel_backoff(self) -> None:
         if self.backoff_timer is not None:
@@ -90,16 +66,11 @@ class Router:
         # partitions[i] starts at _first_hashes[i]. Together they cover every hash.
         self._first_hashes = [0]
         self.partitions = [Partition(0, HASH_COUNT - 1, [], "")]
-        # Only a restore can turn them off.
-        self.has_routing_keys = False
         self._refresh: RouteRefresh | None = None
         self._refresh_time = -math.inf
-        # The start of the last refresh, and of the one that returned the map.
-        self._refresh_start_time = self.map_request_time = -math.inf
-        self.accepts_request_tokens = False
 
-    def find_partition(self, hashes: Hashes) -> Partition:
-        return self.partitions[bisect.bisect_right(self._first_hashes, hashes[self.has_routing_keys]) - 1]
+    def find_partition(self, session_hash: int) -> Partition:
+        return self.partitions[bisect.bisect_right(self._first_hashes, session_hash) - 1]
 
     def find_partitions(self, route: pb.Route) -> list[Partition]:
         """Return the partitions that overlap `route`."""
@@ -116,16 +87,12 @@ class Router:
     def refresh_routes(self, min_interval: float = _MIN_REFRESH_INTERVAL) -> None:
         """Fetch the partition map, unless a refresh is running or has ended within `min_interval`."""
         if self._refresh is None and time.monotonic() - self._refresh_time > min_interval:
-            self._refresh_start_time = time.monotonic()
             self._refresh = RouteRefresh(self._pool, self._endpoints, self._sample_addresses(), self._finish_refresh)
 
     def apply_routes(self, routes: Iterable[pb.Route]) -> None:
         """Merge routes, which may be empty or stale. They replace no leader."""
         changed: list[Partition] = []
         for route in routes:
-            if route.has_routing_keys and not self.has_routing_keys:
-                self.has_routing_keys = True
-                changed += self.partitions
             if not route.addresses or route.first_hash > route.last_hash:
                 continue
             changed += self._split_partition(route.first_hash) + self._split_partition(route.last_hash + 1)
@@ -168,13 +135,9 @@ class Router:
         obsolete_streams = []
         if self._pool.is_foreign(routes):
             obsolete_streams = self._pool.remove_streams()
-            self.has_routing_keys = self.accepts_request_tokens = False
             for partition in self.partitions:
                 partition.leader, partition.send_allowance = "", 0
                 partition.cancel_backoff()
-        # A finalization is permanent, but a node that was cut off during it has an outdated map.
-        self.accepts_request_tokens |= routes.accepts_request_tokens
-        self.map_request_time = self._refresh_start_time
         self._pool.bind_cluster(routes)
         self.apply_routes(routes.routes)
         for stream in obsolete_streams:

@@ -307,7 +307,6 @@ class StreamPool:
             gateway_seed=self._gateway_seed,
             cluster_id=0 if requests_routes else self.cluster_id,
             address="" if requests_routes else address,
-            supports_routing_keys=True,
         )
 
     def get_stream(self, address: str, stream_class: StreamClass) -> Stream:

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from ._call import Call, StreamClass
-from ._keyspace import Hashes
 from ._loop_thread import call_unless_closed
 from ._process import get_process
 from .v1 import sessions_pb2 as pb
@@ -78,21 +77,21 @@ class SubscriptionMonitor:
         self._timer: asyncio.TimerHandle | None = None
 
     def add_subscription(self, subscription: Subscription) -> None:
-        self._watch_followers(subscription.stream, subscription.hashes, time.monotonic())
+        self._watch_followers(subscription.stream, subscription.session_hash, time.monotonic())
         self._timer = self._timer or self.loop.call_later(_CHECK_INTERVAL, self._check_leaders)
 
     def end_at_former_leaders(self, partition: "Partition") -> None:
         for subscription in self._pool.list_subscriptions():
-            is_in_partition = self._router.find_partition(subscription.hashes) is partition
+            is_in_partition = partition.first_hash <= subscription.session_hash <= partition.last_hash
             if is_in_partition and subscription.stream.address != partition.leader:
                 subscription.cancel()
 
-    def _watch_followers(self, stream: "Stream", hashes: Hashes, now: float) -> None:
-        self._failover.watch_followers(self._router.find_partition(hashes), stream.address, now)
+    def _watch_followers(self, stream: "Stream", session_hash: int, now: float) -> None:
+        self._failover.watch_followers(self._router.find_partition(session_hash), stream.address, now)
 
     def _check_leaders(self) -> None:
         now, subscriptions = time.monotonic(), self._pool.list_subscriptions()
         self._timer = self.loop.call_later(_CHECK_INTERVAL, self._check_leaders) if subscriptions else None
         for subscription in subscriptions:
-            self._watch_followers(subscription.stream, subscription.hashes, now)
+            self._watch_followers(subscription.stream, subscription.session_hash, now)
         self._pool.check_liveness(now)

@@ -162,9 +162,9 @@ def check_positive(name: str, value: object) -> int:
     return number
 
 
-def check_lifetime(name: str, value: object) -> int:
+def check_ttl(ttl: object) -> int:
     """Return milliseconds, rounded up so that a session never expires early."""
-    seconds = check_seconds(name, value)
+    seconds = check_seconds("ttl", ttl)
     if not 0 <= seconds < 1 << 50:
-        raise InvalidArgumentError(f"{name} is {value}; expected 0 or a positive, finite number of seconds")
+        raise InvalidArgumentError(f"ttl is {ttl}; expected 0 or a positive, finite number of seconds")
     return math.ceil(seconds * 1000)

@@ -3,7 +3,6 @@
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Self, TypeVar, TypeVarTuple
 
-from ._dispatcher_view import DispatcherView
 from ._errors import QCommitError, UnavailableError
 from ._executor import Executor
 from ._process import get_process
@@ -30,8 +29,7 @@ class AsyncWriter:
         self.acquisition = acquisition
         """Its `next_index` covers all that earlier writers will ever store."""
         self._executor, self._process = executor, get_process()
-        dispatcher = DispatcherView(executor.get_dispatcher(), executor.token)
-        self._buffer = WriterBuffer(dispatcher, session_id, self.epoch, limits)
+        self._buffer = WriterBuffer(executor.get_dispatcher(), session_id, self.epoch, limits)
 
     async def __aenter__(self) -> Self:
         return self

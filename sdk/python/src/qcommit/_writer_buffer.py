@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from ._call import MAX_SMALL_SIZE, Call
-from ._dispatcher_view import DispatcherView
+from ._dispatcher import Dispatcher
 from ._errors import UnavailableError
 from ._validation import MAX_MESSAGE_COUNT
 from ._writes import create_commit_call
@@ -50,7 +50,7 @@ class _Batch:
 class WriterBuffer:
     """The first batch that fails, in sequence order, fails all later batches and calls."""
 
-    def __init__(self, dispatcher: DispatcherView, session_id: str, epoch: int, limits: WriterLimits) -> None:
+    def __init__(self, dispatcher: Dispatcher, session_id: str, epoch: int, limits: WriterLimits) -> None:
         self.dispatcher = dispatcher
         self._session_id, self._epoch, self._limits = session_id, epoch, limits
         self._sent_batches: deque[_Batch] = deque()

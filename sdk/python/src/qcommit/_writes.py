@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from ._call import MAX_SMALL_SIZE, Call, StreamClass, WriterCall
 from ._payload import compress_messages
-from ._validation import check_flag, check_lifetime, check_metadata, check_positive, check_unsigned
+from ._validation import check_flag, check_metadata, check_positive, check_ttl, check_unsigned
 from .v1 import sessions_pb2 as pb
 
 
@@ -26,7 +26,7 @@ def create_options(
         trim_before=None if trim_before is None else check_unsigned("trim_before", trim_before),
         metadata=None if metadata is None else check_metadata(metadata),
         close=check_flag("close", close),
-        ttl_ms=None if ttl is None else check_lifetime("ttl", ttl),
+        ttl_ms=None if ttl is None else check_ttl(ttl),
     )
 
 

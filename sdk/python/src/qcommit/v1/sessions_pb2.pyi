@@ -32,7 +32,6 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_WRITER_FENCED: _ClassVar[ErrorCode]
     ERROR_CODE_SESSION_CLOSED: _ClassVar[ErrorCode]
     ERROR_CODE_SEQUENCE_GAP: _ClassVar[ErrorCode]
-    ERROR_CODE_QUOTA_EXCEEDED: _ClassVar[ErrorCode]
 LIST_ORDER_UNSPECIFIED: ListOrder
 LIST_ORDER_RECENT: ListOrder
 ERROR_CODE_UNSPECIFIED: ErrorCode
@@ -53,7 +52,6 @@ ERROR_CODE_OUT_OF_ORDER: ErrorCode
 ERROR_CODE_WRITER_FENCED: ErrorCode
 ERROR_CODE_SESSION_CLOSED: ErrorCode
 ERROR_CODE_SEQUENCE_GAP: ErrorCode
-ERROR_CODE_QUOTA_EXCEEDED: ErrorCode
 
 class CommitRequest(_message.Message):
     __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload", "metadata", "acquire_writer", "writer_epoch", "sequence", "close", "ttl_ms", "original_time", "expected_commit_id")
@@ -318,12 +316,10 @@ class Push(_message.Message):
     def __init__(self, ids: _Optional[_Iterable[int]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ..., list_changes: _Optional[_Union[ListChangesResponse, _Mapping]] = ...) -> None: ...
 
 class StatRequest(_message.Message):
-    __slots__ = ("session_id", "measures_size")
+    __slots__ = ("session_id",)
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
-    MEASURES_SIZE_FIELD_NUMBER: _ClassVar[int]
     session_id: str
-    measures_size: bool
-    def __init__(self, session_id: _Optional[str] = ..., measures_size: _Optional[bool] = ...) -> None: ...
+    def __init__(self, session_id: _Optional[str] = ...) -> None: ...
 
 class StatResponse(_message.Message):
     __slots__ = ("version", "first_index", "next_index", "update_time", "flushed", "metadata", "closed", "ttl_ms", "writer_epoch", "sequence", "size_bytes")
@@ -395,144 +391,6 @@ class FlushResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
-class IssueTokenRequest(_message.Message):
-    __slots__ = ("name", "role", "prefix", "ttl_ms", "retry_secret")
-    NAME_FIELD_NUMBER: _ClassVar[int]
-    ROLE_FIELD_NUMBER: _ClassVar[int]
-    PREFIX_FIELD_NUMBER: _ClassVar[int]
-    TTL_MS_FIELD_NUMBER: _ClassVar[int]
-    RETRY_SECRET_FIELD_NUMBER: _ClassVar[int]
-    name: str
-    role: str
-    prefix: str
-    ttl_ms: int
-    retry_secret: str
-    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., prefix: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., retry_secret: _Optional[str] = ...) -> None: ...
-
-class IssueTokenResponse(_message.Message):
-    __slots__ = ("token", "expiry_time")
-    TOKEN_FIELD_NUMBER: _ClassVar[int]
-    EXPIRY_TIME_FIELD_NUMBER: _ClassVar[int]
-    token: str
-    expiry_time: int
-    def __init__(self, token: _Optional[str] = ..., expiry_time: _Optional[int] = ...) -> None: ...
-
-class RevokeTokenRequest(_message.Message):
-    __slots__ = ("name", "dry_run", "token_id")
-    NAME_FIELD_NUMBER: _ClassVar[int]
-    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
-    TOKEN_ID_FIELD_NUMBER: _ClassVar[int]
-    name: str
-    dry_run: bool
-    token_id: str
-    def __init__(self, name: _Optional[str] = ..., dry_run: _Optional[bool] = ..., token_id: _Optional[str] = ...) -> None: ...
-
-class RevokeTokenResponse(_message.Message):
-    __slots__ = ("revoked", "token_id")
-    REVOKED_FIELD_NUMBER: _ClassVar[int]
-    TOKEN_ID_FIELD_NUMBER: _ClassVar[int]
-    revoked: bool
-    token_id: str
-    def __init__(self, revoked: _Optional[bool] = ..., token_id: _Optional[str] = ...) -> None: ...
-
-class ListTokensRequest(_message.Message):
-    __slots__ = ("cursor", "limit")
-    CURSOR_FIELD_NUMBER: _ClassVar[int]
-    LIMIT_FIELD_NUMBER: _ClassVar[int]
-    cursor: str
-    limit: int
-    def __init__(self, cursor: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
-
-class ListTokensResponse(_message.Message):
-    __slots__ = ("tokens", "cursor")
-    TOKENS_FIELD_NUMBER: _ClassVar[int]
-    CURSOR_FIELD_NUMBER: _ClassVar[int]
-    tokens: _containers.RepeatedCompositeFieldContainer[TokenSummary]
-    cursor: str
-    def __init__(self, tokens: _Optional[_Iterable[_Union[TokenSummary, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
-
-class TokenSummary(_message.Message):
-    __slots__ = ("name", "role", "prefix", "expiry_time")
-    NAME_FIELD_NUMBER: _ClassVar[int]
-    ROLE_FIELD_NUMBER: _ClassVar[int]
-    PREFIX_FIELD_NUMBER: _ClassVar[int]
-    EXPIRY_TIME_FIELD_NUMBER: _ClassVar[int]
-    name: str
-    role: str
-    prefix: str
-    expiry_time: int
-    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., prefix: _Optional[str] = ..., expiry_time: _Optional[int] = ...) -> None: ...
-
-class Policy(_message.Message):
-    __slots__ = ("prefix", "retention_ms", "read_only", "hold", "max_bytes", "max_commits_per_s", "inherited", "revision")
-    PREFIX_FIELD_NUMBER: _ClassVar[int]
-    RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
-    READ_ONLY_FIELD_NUMBER: _ClassVar[int]
-    HOLD_FIELD_NUMBER: _ClassVar[int]
-    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
-    MAX_COMMITS_PER_S_FIELD_NUMBER: _ClassVar[int]
-    INHERITED_FIELD_NUMBER: _ClassVar[int]
-    REVISION_FIELD_NUMBER: _ClassVar[int]
-    prefix: str
-    retention_ms: int
-    read_only: bool
-    hold: bool
-    max_bytes: int
-    max_commits_per_s: int
-    inherited: _containers.RepeatedCompositeFieldContainer[Policy]
-    revision: int
-    def __init__(self, prefix: _Optional[str] = ..., retention_ms: _Optional[int] = ..., read_only: _Optional[bool] = ..., hold: _Optional[bool] = ..., max_bytes: _Optional[int] = ..., max_commits_per_s: _Optional[int] = ..., inherited: _Optional[_Iterable[_Union[Policy, _Mapping]]] = ..., revision: _Optional[int] = ...) -> None: ...
-
-class SetPolicyRequest(_message.Message):
-    __slots__ = ("prefix", "retention_ms", "read_only", "hold", "max_bytes", "max_commits_per_s", "expected_revision")
-    PREFIX_FIELD_NUMBER: _ClassVar[int]
-    RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
-    READ_ONLY_FIELD_NUMBER: _ClassVar[int]
-    HOLD_FIELD_NUMBER: _ClassVar[int]
-    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
-    MAX_COMMITS_PER_S_FIELD_NUMBER: _ClassVar[int]
-    EXPECTED_REVISION_FIELD_NUMBER: _ClassVar[int]
-    prefix: str
-    retention_ms: int
-    read_only: bool
-    hold: bool
-    max_bytes: int
-    max_commits_per_s: int
-    expected_revision: int
-    def __init__(self, prefix: _Optional[str] = ..., retention_ms: _Optional[int] = ..., read_only: _Optional[bool] = ..., hold: _Optional[bool] = ..., max_bytes: _Optional[int] = ..., max_commits_per_s: _Optional[int] = ..., expected_revision: _Optional[int] = ...) -> None: ...
-
-class GetPolicyRequest(_message.Message):
-    __slots__ = ("prefix",)
-    PREFIX_FIELD_NUMBER: _ClassVar[int]
-    prefix: str
-    def __init__(self, prefix: _Optional[str] = ...) -> None: ...
-
-class GetUsageRequest(_message.Message):
-    __slots__ = ("prefix",)
-    PREFIX_FIELD_NUMBER: _ClassVar[int]
-    prefix: str
-    def __init__(self, prefix: _Optional[str] = ...) -> None: ...
-
-class Usage(_message.Message):
-    __slots__ = ("session_count", "size_bytes", "damaged_session_count", "overhead_bytes")
-    SESSION_COUNT_FIELD_NUMBER: _ClassVar[int]
-    SIZE_BYTES_FIELD_NUMBER: _ClassVar[int]
-    DAMAGED_SESSION_COUNT_FIELD_NUMBER: _ClassVar[int]
-    OVERHEAD_BYTES_FIELD_NUMBER: _ClassVar[int]
-    session_count: int
-    size_bytes: int
-    damaged_session_count: int
-    overhead_bytes: int
-    def __init__(self, session_count: _Optional[int] = ..., size_bytes: _Optional[int] = ..., damaged_session_count: _Optional[int] = ..., overhead_bytes: _Optional[int] = ...) -> None: ...
-
-class NodeQuery(_message.Message):
-    __slots__ = ("hash", "body")
-    HASH_FIELD_NUMBER: _ClassVar[int]
-    BODY_FIELD_NUMBER: _ClassVar[int]
-    hash: int
-    body: bytes
-    def __init__(self, hash: _Optional[int] = ..., body: _Optional[bytes] = ...) -> None: ...
-
 class ListPartitionRequest(_message.Message):
     __slots__ = ("first_hash", "prefix", "after_session_id", "limit", "accepts_short_page", "order")
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
@@ -550,39 +408,33 @@ class ListPartitionRequest(_message.Message):
     def __init__(self, first_hash: _Optional[int] = ..., prefix: _Optional[str] = ..., after_session_id: _Optional[str] = ..., limit: _Optional[int] = ..., accepts_short_page: _Optional[bool] = ..., order: _Optional[_Union[ListOrder, str]] = ...) -> None: ...
 
 class ListPartitionResponse(_message.Message):
-    __slots__ = ("sessions", "has_more", "last_hash", "last_scanned_id", "next_version", "has_routing_keys")
+    __slots__ = ("sessions", "has_more", "last_hash", "last_scanned_id", "next_version")
     SESSIONS_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     LAST_HASH_FIELD_NUMBER: _ClassVar[int]
     LAST_SCANNED_ID_FIELD_NUMBER: _ClassVar[int]
     NEXT_VERSION_FIELD_NUMBER: _ClassVar[int]
-    HAS_ROUTING_KEYS_FIELD_NUMBER: _ClassVar[int]
     sessions: _containers.RepeatedCompositeFieldContainer[SessionSummary]
     has_more: bool
     last_hash: int
     last_scanned_id: str
     next_version: int
-    has_routing_keys: bool
-    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionSummary, _Mapping]]] = ..., has_more: _Optional[bool] = ..., last_hash: _Optional[int] = ..., last_scanned_id: _Optional[str] = ..., next_version: _Optional[int] = ..., has_routing_keys: _Optional[bool] = ...) -> None: ...
+    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionSummary, _Mapping]]] = ..., has_more: _Optional[bool] = ..., last_hash: _Optional[int] = ..., last_scanned_id: _Optional[str] = ..., next_version: _Optional[int] = ...) -> None: ...
 
 class FlushPartitionRequest(_message.Message):
-    __slots__ = ("first_hash", "session_id")
+    __slots__ = ("first_hash",)
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
-    SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     first_hash: int
-    session_id: str
-    def __init__(self, first_hash: _Optional[int] = ..., session_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, first_hash: _Optional[int] = ...) -> None: ...
 
 class FlushPartitionResponse(_message.Message):
-    __slots__ = ("last_hash", "has_routing_keys")
+    __slots__ = ("last_hash",)
     LAST_HASH_FIELD_NUMBER: _ClassVar[int]
-    HAS_ROUTING_KEYS_FIELD_NUMBER: _ClassVar[int]
     last_hash: int
-    has_routing_keys: bool
-    def __init__(self, last_hash: _Optional[int] = ..., has_routing_keys: _Optional[bool] = ...) -> None: ...
+    def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix", "token_name", "commit_v3", "delete_v2", "watch_prefix", "list_changes", "token", "token_reference", "issue_token", "revoke_token", "list_tokens", "set_policy", "get_policy", "get_usage", "node_query")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix", "token_name", "commit_v3", "delete_v2", "watch_prefix", "list_changes")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -602,15 +454,6 @@ class Request(_message.Message):
     DELETE_V2_FIELD_NUMBER: _ClassVar[int]
     WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
     LIST_CHANGES_FIELD_NUMBER: _ClassVar[int]
-    TOKEN_FIELD_NUMBER: _ClassVar[int]
-    TOKEN_REFERENCE_FIELD_NUMBER: _ClassVar[int]
-    ISSUE_TOKEN_FIELD_NUMBER: _ClassVar[int]
-    REVOKE_TOKEN_FIELD_NUMBER: _ClassVar[int]
-    LIST_TOKENS_FIELD_NUMBER: _ClassVar[int]
-    SET_POLICY_FIELD_NUMBER: _ClassVar[int]
-    GET_POLICY_FIELD_NUMBER: _ClassVar[int]
-    GET_USAGE_FIELD_NUMBER: _ClassVar[int]
-    NODE_QUERY_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -630,16 +473,7 @@ class Request(_message.Message):
     delete_v2: DeleteRequest
     watch_prefix: WatchPrefixRequest
     list_changes: ListChangesRequest
-    token: str
-    token_reference: bytes
-    issue_token: IssueTokenRequest
-    revoke_token: RevokeTokenRequest
-    list_tokens: ListTokensRequest
-    set_policy: SetPolicyRequest
-    get_policy: GetPolicyRequest
-    get_usage: GetUsageRequest
-    node_query: NodeQuery
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ..., token_name: _Optional[str] = ..., commit_v3: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete_v2: _Optional[_Union[DeleteRequest, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixRequest, _Mapping]] = ..., list_changes: _Optional[_Union[ListChangesRequest, _Mapping]] = ..., token: _Optional[str] = ..., token_reference: _Optional[bytes] = ..., issue_token: _Optional[_Union[IssueTokenRequest, _Mapping]] = ..., revoke_token: _Optional[_Union[RevokeTokenRequest, _Mapping]] = ..., list_tokens: _Optional[_Union[ListTokensRequest, _Mapping]] = ..., set_policy: _Optional[_Union[SetPolicyRequest, _Mapping]] = ..., get_policy: _Optional[_Union[GetPolicyRequest, _Mapping]] = ..., get_usage: _Optional[_Union[GetUsageRequest, _Mapping]] = ..., node_query: _Optional[_Union[NodeQuery, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ..., token_name: _Optional[str] = ..., commit_v3: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete_v2: _Optional[_Union[DeleteRequest, _Mapping]] = ..., watch_prefix: _Optional[_Union[WatchPrefixRequest, _Mapping]] = ..., list_changes: _Optional[_Union[ListChangesRequest, _Mapping]] = ...) -> None: ...
 
 class WriteAge(_message.Message):
     __slots__ = ("call_ms", "connection_ms")
@@ -660,7 +494,7 @@ class RequestBatch(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ..., canceled_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix", "withholds_credit", "watch_prefix", "is_subscribed", "list_changes", "issue_token", "revoke_token", "list_tokens", "policy", "usage", "node_query")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix", "withholds_credit", "watch_prefix", "is_subscribed", "list_changes")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -674,12 +508,6 @@ class Response(_message.Message):
     WATCH_PREFIX_FIELD_NUMBER: _ClassVar[int]
     IS_SUBSCRIBED_FIELD_NUMBER: _ClassVar[int]
     LIST_CHANGES_FIELD_NUMBER: _ClassVar[int]
-    ISSUE_TOKEN_FIELD_NUMBER: _ClassVar[int]
-    REVOKE_TOKEN_FIELD_NUMBER: _ClassVar[int]
-    LIST_TOKENS_FIELD_NUMBER: _ClassVar[int]
-    POLICY_FIELD_NUMBER: _ClassVar[int]
-    USAGE_FIELD_NUMBER: _ClassVar[int]
-    NODE_QUERY_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitResponse
     delete: DeleteResponse
@@ -693,13 +521,7 @@ class Response(_message.Message):
     watch_prefix: WatchPrefixResponse
     is_subscribed: bool
     list_changes: ListChangesResponse
-    issue_token: IssueTokenResponse
-    revoke_token: RevokeTokenResponse
-    list_tokens: ListTokensResponse
-    policy: Policy
-    usage: Usage
-    node_query: NodeQuery
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixResponse, _Mapping]] = ..., withholds_credit: _Optional[bool] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ..., is_subscribed: _Optional[bool] = ..., list_changes: _Optional[_Union[ListChangesResponse, _Mapping]] = ..., issue_token: _Optional[_Union[IssueTokenResponse, _Mapping]] = ..., revoke_token: _Optional[_Union[RevokeTokenResponse, _Mapping]] = ..., list_tokens: _Optional[_Union[ListTokensResponse, _Mapping]] = ..., policy: _Optional[_Union[Policy, _Mapping]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., node_query: _Optional[_Union[NodeQuery, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixResponse, _Mapping]] = ..., withholds_credit: _Optional[bool] = ..., watch_prefix: _Optional[_Union[WatchPrefixResponse, _Mapping]] = ..., is_subscribed: _Optional[bool] = ..., list_changes: _Optional[_Union[ListChangesResponse, _Mapping]] = ...) -> None: ...
 
 class ResponseBatch(_message.Message):
     __slots__ = ("responses", "error", "routes", "announced_routes", "pushes", "ended_ids")
@@ -718,22 +540,20 @@ class ResponseBatch(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ..., announced_routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., pushes: _Optional[_Iterable[_Union[Push, _Mapping]]] = ..., ended_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("token", "requests_routes", "gateway_seed", "token_name", "cluster_id", "address", "supports_routing_keys")
+    __slots__ = ("token", "requests_routes", "gateway_seed", "token_name", "cluster_id", "address")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_ROUTES_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_SEED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
-    SUPPORTS_ROUTING_KEYS_FIELD_NUMBER: _ClassVar[int]
     token: str
     requests_routes: bool
     gateway_seed: int
     token_name: str
     cluster_id: int
     address: str
-    supports_routing_keys: bool
-    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., address: _Optional[str] = ..., supports_routing_keys: _Optional[bool] = ...) -> None: ...
+    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., address: _Optional[str] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retry_after_ms", "current_version", "route", "is_expired", "required_size", "expected_sequence", "is_fenced")
@@ -762,33 +582,29 @@ class GetRoutesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Route(_message.Message):
-    __slots__ = ("first_hash", "last_hash", "addresses", "leader_address", "is_sender_leading", "fallback_addresses", "has_routing_keys")
+    __slots__ = ("first_hash", "last_hash", "addresses", "leader_address", "is_sender_leading", "fallback_addresses")
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
     LAST_HASH_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     IS_SENDER_LEADING_FIELD_NUMBER: _ClassVar[int]
     FALLBACK_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
-    HAS_ROUTING_KEYS_FIELD_NUMBER: _ClassVar[int]
     first_hash: int
     last_hash: int
     addresses: _containers.RepeatedScalarFieldContainer[str]
     leader_address: str
     is_sender_leading: bool
     fallback_addresses: _containers.RepeatedScalarFieldContainer[str]
-    has_routing_keys: bool
-    def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ..., leader_address: _Optional[str] = ..., is_sender_leading: _Optional[bool] = ..., fallback_addresses: _Optional[_Iterable[str]] = ..., has_routing_keys: _Optional[bool] = ...) -> None: ...
+    def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ..., leader_address: _Optional[str] = ..., is_sender_leading: _Optional[bool] = ..., fallback_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Routes(_message.Message):
-    __slots__ = ("routes", "has_gateways", "cluster_id", "origin_id", "accepts_request_tokens")
+    __slots__ = ("routes", "has_gateways", "cluster_id", "origin_id")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     HAS_GATEWAYS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_ID_FIELD_NUMBER: _ClassVar[int]
-    ACCEPTS_REQUEST_TOKENS_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     has_gateways: bool
     cluster_id: int
     origin_id: int
-    accepts_request_tokens: bool
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., has_gateways: _Optional[bool] = ..., cluster_id: _Optional[int] = ..., origin_id: _Optional[int] = ..., accepts_request_tokens: _Optional[bool] = ...) -> None: ...
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., has_gateways: _Optional[bool] = ..., cluster_id: _Optional[int] = ..., origin_id: _Optional[int] = ...) -> None: ...

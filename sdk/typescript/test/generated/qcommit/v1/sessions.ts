@@ -38,7 +38,6 @@ export enum ErrorCode {
   ERROR_CODE_WRITER_FENCED = 15,
   ERROR_CODE_SESSION_CLOSED = 16,
   ERROR_CODE_SEQUENCE_GAP = 17,
-  ERROR_CODE_QUOTA_EXCEEDED = 18,
   UNRECOGNIZED = -1,
 }
 
@@ -296,8 +295,6 @@ export interface Push {
 
 export interface StatRequest {
   sessionId: string;
-  /** Reads the messages whose size the index lacks, also from the object store, so that the response has size_bytes. */
-  measuresSize: boolean;
 }
 
 export interface StatResponse {
@@ -348,129 +345,6 @@ export interface FlushRequest {
 export interface FlushResponse {
 }
 
-/** IssueTokenRequest fails with VERSION_CONFLICT if an unexpired token has the name. */
-export interface IssueTokenRequest {
-  /** 1 to 256 bytes of UTF-8 without control characters. The audit log identifies the token by it. */
-  name: string;
-  /** One of metrics, read-only, read-write and admin. */
-  role: string;
-  /** Unless empty, limits the token to the session IDs that start with it. */
-  prefix: string;
-  /** The token expires this long after it is issued. 0 means never. */
-  ttlMs: bigint;
-  /**
-   * Empty, or 22 to 128 random characters that are as secret as the token. A repetition of the request with them
-   * returns the same token, unless that has been revoked.
-   */
-  retrySecret: string;
-}
-
-export interface IssueTokenResponse {
-  /** The cluster keeps only its digest, so it cannot be shown again. */
-  token: string;
-  /** 0 if the token does not expire. */
-  expiryTime: bigint;
-}
-
-export interface RevokeTokenRequest {
-  name: string;
-  /** Changes nothing. */
-  dryRun: boolean;
-  /** Unless empty, the token_id of a dry run. A delayed request then spares a later token with the same name. */
-  tokenId: string;
-}
-
-export interface RevokeTokenResponse {
-  /** False if no token had the name, and with token_id that ID. */
-  revoked: boolean;
-  /** Only for a dry run. It is not empty. */
-  tokenId: string;
-}
-
-export interface ListTokensRequest {
-  /** That of the previous page, or empty. */
-  cursor: string;
-  /** At most 1,000, which is also the default. */
-  limit: number;
-}
-
-export interface ListTokensResponse {
-  /** Sorted by name. */
-  tokens: TokenSummary[];
-  /** Empty after the last page. */
-  cursor: string;
-}
-
-export interface TokenSummary {
-  name: string;
-  role: string;
-  prefix: string;
-  /** 0 if the token does not expire. */
-  expiryTime: bigint;
-}
-
-/** Policy restricts the sessions whose IDs start with prefix. 0 and false restrict nothing. */
-export interface Policy {
-  prefix: string;
-  /** A session is deleted this long after its last commit. */
-  retentionMs: bigint;
-  /** Refuses commits, and allows deletes. */
-  readOnly: boolean;
-  /** Refuses every removal, and suspends expiry. */
-  hold: boolean;
-  /** A quota for the size_bytes of the prefix, and also for its overhead_bytes. */
-  maxBytes: bigint;
-  maxCommitsPerS: bigint;
-  /** Only in a response: the policies of shorter prefixes, which apply too. The shortest is first. */
-  inherited: Policy[];
-  /** Only from get_policy. It changes with each set_policy of the prefix, and of a few other prefixes. */
-  revision: bigint;
-}
-
-/** SetPolicyRequest changes the fields of a Policy that it has, and keeps the others. */
-export interface SetPolicyRequest {
-  /** Must not be empty. */
-  prefix: string;
-  retentionMs?: bigint | undefined;
-  readOnly?: boolean | undefined;
-  hold?: boolean | undefined;
-  maxBytes?: bigint | undefined;
-  maxCommitsPerS?:
-    | bigint
-    | undefined;
-  /**
-   * The request fails with VERSION_CONFLICT unless this is Policy.revision. A client that repeats its requests sets it,
-   * so that a delayed attempt cannot undo a later change.
-   */
-  expectedRevision?: bigint | undefined;
-}
-
-export interface GetPolicyRequest {
-  prefix: string;
-}
-
-export interface GetUsageRequest {
-  /** Empty selects every session. */
-  prefix: string;
-}
-
-export interface Usage {
-  sessionCount: bigint;
-  /** The sum of the uncompressed sizes of their messages. */
-  sizeBytes: bigint;
-  /** The sessions that size_bytes omits, because messages of unknown size are lost. */
-  damagedSessionCount: bigint;
-  /** The sizes of their IDs and metadata, plus 1 for each message. */
-  overheadBytes: bigint;
-}
-
-/** NodeQuery passes between nodes, to the leader of the partition that contains hash, and back. */
-export interface NodeQuery {
-  hash: bigint;
-  /** A message of internal/tenancy.proto. It is decoded only after its sender is authorized. */
-  body: Uint8Array;
-}
-
 /** ListPartitionRequest lists the sessions of the partition that contains first_hash. */
 export interface ListPartitionRequest {
   firstHash: bigint;
@@ -492,22 +366,16 @@ export interface ListPartitionResponse {
   lastScannedId: string;
   /** Every earlier change in this hash range has a lower version, and no later one has. 0 before version 0.3.0. */
   nextVersion: bigint;
-  /** The range is one of hashes with routing keys. Only then may a list omit the hashes of other keys. */
-  hasRoutingKeys: boolean;
 }
 
 /** FlushPartitionRequest flushes the partition that contains first_hash. */
 export interface FlushPartitionRequest {
   firstHash: bigint;
-  /** Unless empty, it selects the partition instead. A node of 0.4.0 ignores it, so first_hash is then its XXH64. */
-  sessionId: string;
 }
 
 export interface FlushPartitionResponse {
   /** The flush covered first_hash to last_hash, inclusive. */
   lastHash: bigint;
-  /** As in Route. */
-  hasRoutingKeys: boolean;
 }
 
 /** Request has exactly one operation set. A node that does not lead the partition answers NOT_LEADER. */
@@ -555,27 +423,7 @@ export interface Request {
     | undefined;
   /** Any node executes this operation, whichever partitions it leads. */
   watchPrefix: WatchPrefixRequest | undefined;
-  listChanges:
-    | ListChangesRequest
-    | undefined;
-  /**
-   * Unless empty, the request has the rights and takes the capacity of this token instead of its stream's. A client
-   * sets it only if Routes.accepts_request_tokens is true, because a node of 0.4.0 would ignore it.
-   */
-  token: string;
-  /** Only from a node: identifies the token of a forwarded request, which the leader refuses if that is revoked. */
-  tokenReference: Uint8Array;
-  /** Any node executes these three operations. */
-  issueToken: IssueTokenRequest | undefined;
-  revokeToken: RevokeTokenRequest | undefined;
-  listTokens:
-    | ListTokensRequest
-    | undefined;
-  /** Any node executes these three operations. */
-  setPolicy: SetPolicyRequest | undefined;
-  getPolicy: GetPolicyRequest | undefined;
-  getUsage: GetUsageRequest | undefined;
-  nodeQuery: NodeQuery | undefined;
+  listChanges: ListChangesRequest | undefined;
 }
 
 /**
@@ -630,15 +478,6 @@ export interface Response {
   /** Pushes with this id follow, until it appears in ended_ids or the client cancels it. */
   isSubscribed: boolean;
   listChanges: ListChangesResponse | undefined;
-  issueToken: IssueTokenResponse | undefined;
-  revokeToken: RevokeTokenResponse | undefined;
-  listTokens:
-    | ListTokensResponse
-    | undefined;
-  /** For set_policy and get_policy. */
-  policy: Policy | undefined;
-  usage: Usage | undefined;
-  nodeQuery: NodeQuery | undefined;
 }
 
 export interface ResponseBatch {
@@ -673,8 +512,6 @@ export interface Hello {
    * partition map has this address for another node.
    */
   address: string;
-  /** The client follows has_routing_keys. For any other, a node forwards the requests that a routing key affects. */
-  supportsRoutingKeys: boolean;
 }
 
 export interface Error {
@@ -700,10 +537,7 @@ export interface Error {
 export interface GetRoutesRequest {
 }
 
-/**
- * Route locates the sessions whose hash is in first_hash to last_hash, inclusive. That is the XXH64 (seed 0) of the ID.
- * With has_routing_keys, the high 14 bits for an ID that starts with "{key}" are instead those of the XXH64 of key.
- */
+/** Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive. */
 export interface Route {
   firstHash: bigint;
   lastHash: bigint;
@@ -718,8 +552,6 @@ export interface Route {
    * watches.
    */
   fallbackAddresses: string[];
-  /** The cluster has routing keys, so the hash of every route follows them. */
-  hasRoutingKeys: boolean;
 }
 
 export interface Routes {
@@ -730,8 +562,6 @@ export interface Routes {
   /** A restore creates a cluster with a new cluster_id and the same origin_id. */
   clusterId: bigint;
   originId: bigint;
-  /** Every node of the cluster obeys Request.token. */
-  acceptsRequestTokens: boolean;
 }
 
 function createBaseCommitRequest(): CommitRequest {
@@ -2598,16 +2428,13 @@ export const Push: MessageFns<Push> = {
 };
 
 function createBaseStatRequest(): StatRequest {
-  return { sessionId: "", measuresSize: false };
+  return { sessionId: "" };
 }
 
 export const StatRequest: MessageFns<StatRequest> = {
   encode(message: StatRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.sessionId !== "") {
       writer.uint32(10).string(message.sessionId);
-    }
-    if (message.measuresSize !== false) {
-      writer.uint32(16).bool(message.measuresSize);
     }
     return writer;
   },
@@ -2631,14 +2458,6 @@ export const StatRequest: MessageFns<StatRequest> = {
             }
 
             message.sessionId = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.measuresSize = reader.bool();
             continue;
           }
         }
@@ -3159,999 +2978,6 @@ export const FlushResponse: MessageFns<FlushResponse> = {
   },
 };
 
-function createBaseIssueTokenRequest(): IssueTokenRequest {
-  return { name: "", role: "", prefix: "", ttlMs: 0n, retrySecret: "" };
-}
-
-export const IssueTokenRequest: MessageFns<IssueTokenRequest> = {
-  encode(message: IssueTokenRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.name !== "") {
-      writer.uint32(10).string(message.name);
-    }
-    if (message.role !== "") {
-      writer.uint32(18).string(message.role);
-    }
-    if (message.prefix !== "") {
-      writer.uint32(26).string(message.prefix);
-    }
-    if (message.ttlMs !== 0n) {
-      if (BigInt.asUintN(64, message.ttlMs) !== message.ttlMs) {
-        throw new globalThis.Error("value provided for field message.ttlMs of type uint64 too large");
-      }
-      writer.uint32(32).uint64(message.ttlMs);
-    }
-    if (message.retrySecret !== "") {
-      writer.uint32(42).string(message.retrySecret);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): IssueTokenRequest {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseIssueTokenRequest();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.name = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 18) {
-              break;
-            }
-
-            message.role = reader.string();
-            continue;
-          }
-          case 3: {
-            if (tag !== 26) {
-              break;
-            }
-
-            message.prefix = reader.string();
-            continue;
-          }
-          case 4: {
-            if (tag !== 32) {
-              break;
-            }
-
-            message.ttlMs = reader.uint64() as bigint;
-            continue;
-          }
-          case 5: {
-            if (tag !== 42) {
-              break;
-            }
-
-            message.retrySecret = reader.string();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseIssueTokenResponse(): IssueTokenResponse {
-  return { token: "", expiryTime: 0n };
-}
-
-export const IssueTokenResponse: MessageFns<IssueTokenResponse> = {
-  encode(message: IssueTokenResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.token !== "") {
-      writer.uint32(10).string(message.token);
-    }
-    if (message.expiryTime !== 0n) {
-      if (BigInt.asIntN(64, message.expiryTime) !== message.expiryTime) {
-        throw new globalThis.Error("value provided for field message.expiryTime of type int64 too large");
-      }
-      writer.uint32(16).int64(message.expiryTime);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): IssueTokenResponse {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseIssueTokenResponse();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.token = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.expiryTime = reader.int64() as bigint;
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseRevokeTokenRequest(): RevokeTokenRequest {
-  return { name: "", dryRun: false, tokenId: "" };
-}
-
-export const RevokeTokenRequest: MessageFns<RevokeTokenRequest> = {
-  encode(message: RevokeTokenRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.name !== "") {
-      writer.uint32(10).string(message.name);
-    }
-    if (message.dryRun !== false) {
-      writer.uint32(16).bool(message.dryRun);
-    }
-    if (message.tokenId !== "") {
-      writer.uint32(26).string(message.tokenId);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): RevokeTokenRequest {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseRevokeTokenRequest();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.name = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.dryRun = reader.bool();
-            continue;
-          }
-          case 3: {
-            if (tag !== 26) {
-              break;
-            }
-
-            message.tokenId = reader.string();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseRevokeTokenResponse(): RevokeTokenResponse {
-  return { revoked: false, tokenId: "" };
-}
-
-export const RevokeTokenResponse: MessageFns<RevokeTokenResponse> = {
-  encode(message: RevokeTokenResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.revoked !== false) {
-      writer.uint32(8).bool(message.revoked);
-    }
-    if (message.tokenId !== "") {
-      writer.uint32(18).string(message.tokenId);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): RevokeTokenResponse {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseRevokeTokenResponse();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 8) {
-              break;
-            }
-
-            message.revoked = reader.bool();
-            continue;
-          }
-          case 2: {
-            if (tag !== 18) {
-              break;
-            }
-
-            message.tokenId = reader.string();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseListTokensRequest(): ListTokensRequest {
-  return { cursor: "", limit: 0 };
-}
-
-export const ListTokensRequest: MessageFns<ListTokensRequest> = {
-  encode(message: ListTokensRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.cursor !== "") {
-      writer.uint32(10).string(message.cursor);
-    }
-    if (message.limit !== 0) {
-      writer.uint32(16).uint32(message.limit);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): ListTokensRequest {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseListTokensRequest();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.cursor = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.limit = reader.uint32();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseListTokensResponse(): ListTokensResponse {
-  return { tokens: [], cursor: "" };
-}
-
-export const ListTokensResponse: MessageFns<ListTokensResponse> = {
-  encode(message: ListTokensResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    for (const v of message.tokens) {
-      TokenSummary.encode(v!, writer.uint32(10).fork()).join();
-    }
-    if (message.cursor !== "") {
-      writer.uint32(18).string(message.cursor);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): ListTokensResponse {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseListTokensResponse();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.tokens.push(TokenSummary.decode(reader, reader.uint32()));
-            continue;
-          }
-          case 2: {
-            if (tag !== 18) {
-              break;
-            }
-
-            message.cursor = reader.string();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseTokenSummary(): TokenSummary {
-  return { name: "", role: "", prefix: "", expiryTime: 0n };
-}
-
-export const TokenSummary: MessageFns<TokenSummary> = {
-  encode(message: TokenSummary, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.name !== "") {
-      writer.uint32(10).string(message.name);
-    }
-    if (message.role !== "") {
-      writer.uint32(18).string(message.role);
-    }
-    if (message.prefix !== "") {
-      writer.uint32(26).string(message.prefix);
-    }
-    if (message.expiryTime !== 0n) {
-      if (BigInt.asIntN(64, message.expiryTime) !== message.expiryTime) {
-        throw new globalThis.Error("value provided for field message.expiryTime of type int64 too large");
-      }
-      writer.uint32(32).int64(message.expiryTime);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): TokenSummary {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseTokenSummary();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.name = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 18) {
-              break;
-            }
-
-            message.role = reader.string();
-            continue;
-          }
-          case 3: {
-            if (tag !== 26) {
-              break;
-            }
-
-            message.prefix = reader.string();
-            continue;
-          }
-          case 4: {
-            if (tag !== 32) {
-              break;
-            }
-
-            message.expiryTime = reader.int64() as bigint;
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBasePolicy(): Policy {
-  return {
-    prefix: "",
-    retentionMs: 0n,
-    readOnly: false,
-    hold: false,
-    maxBytes: 0n,
-    maxCommitsPerS: 0n,
-    inherited: [],
-    revision: 0n,
-  };
-}
-
-export const Policy: MessageFns<Policy> = {
-  encode(message: Policy, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.prefix !== "") {
-      writer.uint32(10).string(message.prefix);
-    }
-    if (message.retentionMs !== 0n) {
-      if (BigInt.asUintN(64, message.retentionMs) !== message.retentionMs) {
-        throw new globalThis.Error("value provided for field message.retentionMs of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.retentionMs);
-    }
-    if (message.readOnly !== false) {
-      writer.uint32(24).bool(message.readOnly);
-    }
-    if (message.hold !== false) {
-      writer.uint32(32).bool(message.hold);
-    }
-    if (message.maxBytes !== 0n) {
-      if (BigInt.asUintN(64, message.maxBytes) !== message.maxBytes) {
-        throw new globalThis.Error("value provided for field message.maxBytes of type uint64 too large");
-      }
-      writer.uint32(40).uint64(message.maxBytes);
-    }
-    if (message.maxCommitsPerS !== 0n) {
-      if (BigInt.asUintN(64, message.maxCommitsPerS) !== message.maxCommitsPerS) {
-        throw new globalThis.Error("value provided for field message.maxCommitsPerS of type uint64 too large");
-      }
-      writer.uint32(48).uint64(message.maxCommitsPerS);
-    }
-    for (const v of message.inherited) {
-      Policy.encode(v!, writer.uint32(58).fork()).join();
-    }
-    if (message.revision !== 0n) {
-      if (BigInt.asUintN(64, message.revision) !== message.revision) {
-        throw new globalThis.Error("value provided for field message.revision of type uint64 too large");
-      }
-      writer.uint32(64).uint64(message.revision);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): Policy {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBasePolicy();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.prefix = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.retentionMs = reader.uint64() as bigint;
-            continue;
-          }
-          case 3: {
-            if (tag !== 24) {
-              break;
-            }
-
-            message.readOnly = reader.bool();
-            continue;
-          }
-          case 4: {
-            if (tag !== 32) {
-              break;
-            }
-
-            message.hold = reader.bool();
-            continue;
-          }
-          case 5: {
-            if (tag !== 40) {
-              break;
-            }
-
-            message.maxBytes = reader.uint64() as bigint;
-            continue;
-          }
-          case 6: {
-            if (tag !== 48) {
-              break;
-            }
-
-            message.maxCommitsPerS = reader.uint64() as bigint;
-            continue;
-          }
-          case 7: {
-            if (tag !== 58) {
-              break;
-            }
-
-            message.inherited.push(Policy.decode(reader, reader.uint32()));
-            continue;
-          }
-          case 8: {
-            if (tag !== 64) {
-              break;
-            }
-
-            message.revision = reader.uint64() as bigint;
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseSetPolicyRequest(): SetPolicyRequest {
-  return {
-    prefix: "",
-    retentionMs: undefined,
-    readOnly: undefined,
-    hold: undefined,
-    maxBytes: undefined,
-    maxCommitsPerS: undefined,
-    expectedRevision: undefined,
-  };
-}
-
-export const SetPolicyRequest: MessageFns<SetPolicyRequest> = {
-  encode(message: SetPolicyRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.prefix !== "") {
-      writer.uint32(10).string(message.prefix);
-    }
-    if (message.retentionMs !== undefined) {
-      if (BigInt.asUintN(64, message.retentionMs) !== message.retentionMs) {
-        throw new globalThis.Error("value provided for field message.retentionMs of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.retentionMs);
-    }
-    if (message.readOnly !== undefined) {
-      writer.uint32(24).bool(message.readOnly);
-    }
-    if (message.hold !== undefined) {
-      writer.uint32(32).bool(message.hold);
-    }
-    if (message.maxBytes !== undefined) {
-      if (BigInt.asUintN(64, message.maxBytes) !== message.maxBytes) {
-        throw new globalThis.Error("value provided for field message.maxBytes of type uint64 too large");
-      }
-      writer.uint32(40).uint64(message.maxBytes);
-    }
-    if (message.maxCommitsPerS !== undefined) {
-      if (BigInt.asUintN(64, message.maxCommitsPerS) !== message.maxCommitsPerS) {
-        throw new globalThis.Error("value provided for field message.maxCommitsPerS of type uint64 too large");
-      }
-      writer.uint32(48).uint64(message.maxCommitsPerS);
-    }
-    if (message.expectedRevision !== undefined) {
-      if (BigInt.asUintN(64, message.expectedRevision) !== message.expectedRevision) {
-        throw new globalThis.Error("value provided for field message.expectedRevision of type uint64 too large");
-      }
-      writer.uint32(56).uint64(message.expectedRevision);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): SetPolicyRequest {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseSetPolicyRequest();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.prefix = reader.string();
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.retentionMs = reader.uint64() as bigint;
-            continue;
-          }
-          case 3: {
-            if (tag !== 24) {
-              break;
-            }
-
-            message.readOnly = reader.bool();
-            continue;
-          }
-          case 4: {
-            if (tag !== 32) {
-              break;
-            }
-
-            message.hold = reader.bool();
-            continue;
-          }
-          case 5: {
-            if (tag !== 40) {
-              break;
-            }
-
-            message.maxBytes = reader.uint64() as bigint;
-            continue;
-          }
-          case 6: {
-            if (tag !== 48) {
-              break;
-            }
-
-            message.maxCommitsPerS = reader.uint64() as bigint;
-            continue;
-          }
-          case 7: {
-            if (tag !== 56) {
-              break;
-            }
-
-            message.expectedRevision = reader.uint64() as bigint;
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseGetPolicyRequest(): GetPolicyRequest {
-  return { prefix: "" };
-}
-
-export const GetPolicyRequest: MessageFns<GetPolicyRequest> = {
-  encode(message: GetPolicyRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.prefix !== "") {
-      writer.uint32(10).string(message.prefix);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): GetPolicyRequest {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseGetPolicyRequest();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.prefix = reader.string();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseGetUsageRequest(): GetUsageRequest {
-  return { prefix: "" };
-}
-
-export const GetUsageRequest: MessageFns<GetUsageRequest> = {
-  encode(message: GetUsageRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.prefix !== "") {
-      writer.uint32(10).string(message.prefix);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): GetUsageRequest {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseGetUsageRequest();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 10) {
-              break;
-            }
-
-            message.prefix = reader.string();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseUsage(): Usage {
-  return { sessionCount: 0n, sizeBytes: 0n, damagedSessionCount: 0n, overheadBytes: 0n };
-}
-
-export const Usage: MessageFns<Usage> = {
-  encode(message: Usage, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.sessionCount !== 0n) {
-      if (BigInt.asUintN(64, message.sessionCount) !== message.sessionCount) {
-        throw new globalThis.Error("value provided for field message.sessionCount of type uint64 too large");
-      }
-      writer.uint32(8).uint64(message.sessionCount);
-    }
-    if (message.sizeBytes !== 0n) {
-      if (BigInt.asUintN(64, message.sizeBytes) !== message.sizeBytes) {
-        throw new globalThis.Error("value provided for field message.sizeBytes of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.sizeBytes);
-    }
-    if (message.damagedSessionCount !== 0n) {
-      if (BigInt.asUintN(64, message.damagedSessionCount) !== message.damagedSessionCount) {
-        throw new globalThis.Error("value provided for field message.damagedSessionCount of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.damagedSessionCount);
-    }
-    if (message.overheadBytes !== 0n) {
-      if (BigInt.asUintN(64, message.overheadBytes) !== message.overheadBytes) {
-        throw new globalThis.Error("value provided for field message.overheadBytes of type uint64 too large");
-      }
-      writer.uint32(32).uint64(message.overheadBytes);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): Usage {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseUsage();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 8) {
-              break;
-            }
-
-            message.sessionCount = reader.uint64() as bigint;
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.sizeBytes = reader.uint64() as bigint;
-            continue;
-          }
-          case 3: {
-            if (tag !== 24) {
-              break;
-            }
-
-            message.damagedSessionCount = reader.uint64() as bigint;
-            continue;
-          }
-          case 4: {
-            if (tag !== 32) {
-              break;
-            }
-
-            message.overheadBytes = reader.uint64() as bigint;
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
-function createBaseNodeQuery(): NodeQuery {
-  return { hash: 0n, body: new Uint8Array(0) };
-}
-
-export const NodeQuery: MessageFns<NodeQuery> = {
-  encode(message: NodeQuery, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.hash !== 0n) {
-      if (BigInt.asUintN(64, message.hash) !== message.hash) {
-        throw new globalThis.Error("value provided for field message.hash of type fixed64 too large");
-      }
-      writer.uint32(9).fixed64(message.hash);
-    }
-    if (message.body.length !== 0) {
-      writer.uint32(18).bytes(message.body);
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): NodeQuery {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseNodeQuery();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 9) {
-              break;
-            }
-
-            message.hash = reader.fixed64() as bigint;
-            continue;
-          }
-          case 2: {
-            if (tag !== 18) {
-              break;
-            }
-
-            message.body = reader.bytes();
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
 function createBaseListPartitionRequest(): ListPartitionRequest {
   return { firstHash: 0n, prefix: "", afterSessionId: "", limit: 0, acceptsShortPage: false, order: 0 };
 }
@@ -4257,7 +3083,7 @@ export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
 };
 
 function createBaseListPartitionResponse(): ListPartitionResponse {
-  return { sessions: [], hasMore: false, lastHash: 0n, lastScannedId: "", nextVersion: 0n, hasRoutingKeys: false };
+  return { sessions: [], hasMore: false, lastHash: 0n, lastScannedId: "", nextVersion: 0n };
 }
 
 export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
@@ -4282,9 +3108,6 @@ export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
         throw new globalThis.Error("value provided for field message.nextVersion of type uint64 too large");
       }
       writer.uint32(40).uint64(message.nextVersion);
-    }
-    if (message.hasRoutingKeys !== false) {
-      writer.uint32(48).bool(message.hasRoutingKeys);
     }
     return writer;
   },
@@ -4342,14 +3165,6 @@ export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
             message.nextVersion = reader.uint64() as bigint;
             continue;
           }
-          case 6: {
-            if (tag !== 48) {
-              break;
-            }
-
-            message.hasRoutingKeys = reader.bool();
-            continue;
-          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4364,7 +3179,7 @@ export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
 };
 
 function createBaseFlushPartitionRequest(): FlushPartitionRequest {
-  return { firstHash: 0n, sessionId: "" };
+  return { firstHash: 0n };
 }
 
 export const FlushPartitionRequest: MessageFns<FlushPartitionRequest> = {
@@ -4374,9 +3189,6 @@ export const FlushPartitionRequest: MessageFns<FlushPartitionRequest> = {
         throw new globalThis.Error("value provided for field message.firstHash of type fixed64 too large");
       }
       writer.uint32(9).fixed64(message.firstHash);
-    }
-    if (message.sessionId !== "") {
-      writer.uint32(18).string(message.sessionId);
     }
     return writer;
   },
@@ -4402,14 +3214,6 @@ export const FlushPartitionRequest: MessageFns<FlushPartitionRequest> = {
             message.firstHash = reader.fixed64() as bigint;
             continue;
           }
-          case 2: {
-            if (tag !== 18) {
-              break;
-            }
-
-            message.sessionId = reader.string();
-            continue;
-          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4424,7 +3228,7 @@ export const FlushPartitionRequest: MessageFns<FlushPartitionRequest> = {
 };
 
 function createBaseFlushPartitionResponse(): FlushPartitionResponse {
-  return { lastHash: 0n, hasRoutingKeys: false };
+  return { lastHash: 0n };
 }
 
 export const FlushPartitionResponse: MessageFns<FlushPartitionResponse> = {
@@ -4434,9 +3238,6 @@ export const FlushPartitionResponse: MessageFns<FlushPartitionResponse> = {
         throw new globalThis.Error("value provided for field message.lastHash of type fixed64 too large");
       }
       writer.uint32(9).fixed64(message.lastHash);
-    }
-    if (message.hasRoutingKeys !== false) {
-      writer.uint32(16).bool(message.hasRoutingKeys);
     }
     return writer;
   },
@@ -4460,14 +3261,6 @@ export const FlushPartitionResponse: MessageFns<FlushPartitionResponse> = {
             }
 
             message.lastHash = reader.fixed64() as bigint;
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.hasRoutingKeys = reader.bool();
             continue;
           }
         }
@@ -4504,15 +3297,6 @@ function createBaseRequest(): Request {
     deleteV2: undefined,
     watchPrefix: undefined,
     listChanges: undefined,
-    token: "",
-    tokenReference: new Uint8Array(0),
-    issueToken: undefined,
-    revokeToken: undefined,
-    listTokens: undefined,
-    setPolicy: undefined,
-    getPolicy: undefined,
-    getUsage: undefined,
-    nodeQuery: undefined,
   };
 }
 
@@ -4577,33 +3361,6 @@ export const Request: MessageFns<Request> = {
     }
     if (message.listChanges !== undefined) {
       ListChangesRequest.encode(message.listChanges, writer.uint32(170).fork()).join();
-    }
-    if (message.token !== "") {
-      writer.uint32(178).string(message.token);
-    }
-    if (message.tokenReference.length !== 0) {
-      writer.uint32(186).bytes(message.tokenReference);
-    }
-    if (message.issueToken !== undefined) {
-      IssueTokenRequest.encode(message.issueToken, writer.uint32(194).fork()).join();
-    }
-    if (message.revokeToken !== undefined) {
-      RevokeTokenRequest.encode(message.revokeToken, writer.uint32(202).fork()).join();
-    }
-    if (message.listTokens !== undefined) {
-      ListTokensRequest.encode(message.listTokens, writer.uint32(210).fork()).join();
-    }
-    if (message.setPolicy !== undefined) {
-      SetPolicyRequest.encode(message.setPolicy, writer.uint32(242).fork()).join();
-    }
-    if (message.getPolicy !== undefined) {
-      GetPolicyRequest.encode(message.getPolicy, writer.uint32(250).fork()).join();
-    }
-    if (message.getUsage !== undefined) {
-      GetUsageRequest.encode(message.getUsage, writer.uint32(258).fork()).join();
-    }
-    if (message.nodeQuery !== undefined) {
-      NodeQuery.encode(message.nodeQuery, writer.uint32(266).fork()).join();
     }
     return writer;
   },
@@ -4771,78 +3528,6 @@ export const Request: MessageFns<Request> = {
             }
 
             message.listChanges = ListChangesRequest.decode(reader, reader.uint32());
-            continue;
-          }
-          case 22: {
-            if (tag !== 178) {
-              break;
-            }
-
-            message.token = reader.string();
-            continue;
-          }
-          case 23: {
-            if (tag !== 186) {
-              break;
-            }
-
-            message.tokenReference = reader.bytes();
-            continue;
-          }
-          case 24: {
-            if (tag !== 194) {
-              break;
-            }
-
-            message.issueToken = IssueTokenRequest.decode(reader, reader.uint32());
-            continue;
-          }
-          case 25: {
-            if (tag !== 202) {
-              break;
-            }
-
-            message.revokeToken = RevokeTokenRequest.decode(reader, reader.uint32());
-            continue;
-          }
-          case 26: {
-            if (tag !== 210) {
-              break;
-            }
-
-            message.listTokens = ListTokensRequest.decode(reader, reader.uint32());
-            continue;
-          }
-          case 30: {
-            if (tag !== 242) {
-              break;
-            }
-
-            message.setPolicy = SetPolicyRequest.decode(reader, reader.uint32());
-            continue;
-          }
-          case 31: {
-            if (tag !== 250) {
-              break;
-            }
-
-            message.getPolicy = GetPolicyRequest.decode(reader, reader.uint32());
-            continue;
-          }
-          case 32: {
-            if (tag !== 258) {
-              break;
-            }
-
-            message.getUsage = GetUsageRequest.decode(reader, reader.uint32());
-            continue;
-          }
-          case 33: {
-            if (tag !== 266) {
-              break;
-            }
-
-            message.nodeQuery = NodeQuery.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -5021,12 +3706,6 @@ function createBaseResponse(): Response {
     watchPrefix: undefined,
     isSubscribed: false,
     listChanges: undefined,
-    issueToken: undefined,
-    revokeToken: undefined,
-    listTokens: undefined,
-    policy: undefined,
-    usage: undefined,
-    nodeQuery: undefined,
   };
 }
 
@@ -5073,24 +3752,6 @@ export const Response: MessageFns<Response> = {
     }
     if (message.listChanges !== undefined) {
       ListChangesResponse.encode(message.listChanges, writer.uint32(114).fork()).join();
-    }
-    if (message.issueToken !== undefined) {
-      IssueTokenResponse.encode(message.issueToken, writer.uint32(194).fork()).join();
-    }
-    if (message.revokeToken !== undefined) {
-      RevokeTokenResponse.encode(message.revokeToken, writer.uint32(202).fork()).join();
-    }
-    if (message.listTokens !== undefined) {
-      ListTokensResponse.encode(message.listTokens, writer.uint32(210).fork()).join();
-    }
-    if (message.policy !== undefined) {
-      Policy.encode(message.policy, writer.uint32(242).fork()).join();
-    }
-    if (message.usage !== undefined) {
-      Usage.encode(message.usage, writer.uint32(258).fork()).join();
-    }
-    if (message.nodeQuery !== undefined) {
-      NodeQuery.encode(message.nodeQuery, writer.uint32(266).fork()).join();
     }
     return writer;
   },
@@ -5210,54 +3871,6 @@ export const Response: MessageFns<Response> = {
             }
 
             message.listChanges = ListChangesResponse.decode(reader, reader.uint32());
-            continue;
-          }
-          case 24: {
-            if (tag !== 194) {
-              break;
-            }
-
-            message.issueToken = IssueTokenResponse.decode(reader, reader.uint32());
-            continue;
-          }
-          case 25: {
-            if (tag !== 202) {
-              break;
-            }
-
-            message.revokeToken = RevokeTokenResponse.decode(reader, reader.uint32());
-            continue;
-          }
-          case 26: {
-            if (tag !== 210) {
-              break;
-            }
-
-            message.listTokens = ListTokensResponse.decode(reader, reader.uint32());
-            continue;
-          }
-          case 30: {
-            if (tag !== 242) {
-              break;
-            }
-
-            message.policy = Policy.decode(reader, reader.uint32());
-            continue;
-          }
-          case 32: {
-            if (tag !== 258) {
-              break;
-            }
-
-            message.usage = Usage.decode(reader, reader.uint32());
-            continue;
-          }
-          case 33: {
-            if (tag !== 266) {
-              break;
-            }
-
-            message.nodeQuery = NodeQuery.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -5392,15 +4005,7 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
 };
 
 function createBaseHello(): Hello {
-  return {
-    token: "",
-    requestsRoutes: false,
-    gatewaySeed: 0,
-    tokenName: "",
-    clusterId: 0n,
-    address: "",
-    supportsRoutingKeys: false,
-  };
+  return { token: "", requestsRoutes: false, gatewaySeed: 0, tokenName: "", clusterId: 0n, address: "" };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -5425,9 +4030,6 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.address !== "") {
       writer.uint32(50).string(message.address);
-    }
-    if (message.supportsRoutingKeys !== false) {
-      writer.uint32(80).bool(message.supportsRoutingKeys);
     }
     return writer;
   },
@@ -5491,14 +4093,6 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.address = reader.string();
-            continue;
-          }
-          case 10: {
-            if (tag !== 80) {
-              break;
-            }
-
-            message.supportsRoutingKeys = reader.bool();
             continue;
           }
         }
@@ -5707,7 +4301,6 @@ function createBaseRoute(): Route {
     leaderAddress: "",
     isSenderLeading: false,
     fallbackAddresses: [],
-    hasRoutingKeys: false,
   };
 }
 
@@ -5736,9 +4329,6 @@ export const Route: MessageFns<Route> = {
     }
     for (const v of message.fallbackAddresses) {
       writer.uint32(50).string(v!);
-    }
-    if (message.hasRoutingKeys !== false) {
-      writer.uint32(56).bool(message.hasRoutingKeys);
     }
     return writer;
   },
@@ -5804,14 +4394,6 @@ export const Route: MessageFns<Route> = {
             message.fallbackAddresses.push(reader.string());
             continue;
           }
-          case 7: {
-            if (tag !== 56) {
-              break;
-            }
-
-            message.hasRoutingKeys = reader.bool();
-            continue;
-          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -5826,7 +4408,7 @@ export const Route: MessageFns<Route> = {
 };
 
 function createBaseRoutes(): Routes {
-  return { routes: [], hasGateways: false, clusterId: 0n, originId: 0n, acceptsRequestTokens: false };
+  return { routes: [], hasGateways: false, clusterId: 0n, originId: 0n };
 }
 
 export const Routes: MessageFns<Routes> = {
@@ -5848,9 +4430,6 @@ export const Routes: MessageFns<Routes> = {
         throw new globalThis.Error("value provided for field message.originId of type fixed64 too large");
       }
       writer.uint32(33).fixed64(message.originId);
-    }
-    if (message.acceptsRequestTokens !== false) {
-      writer.uint32(48).bool(message.acceptsRequestTokens);
     }
     return writer;
   },
@@ -5898,14 +4477,6 @@ export const Routes: MessageFns<Routes> = {
             }
 
             message.originId = reader.fixed64() as bigint;
-            continue;
-          }
-          case 6: {
-            if (tag !== 48) {
-              break;
-            }
-
-            message.acceptsRequestTokens = reader.bool();
             continue;
           }
         }

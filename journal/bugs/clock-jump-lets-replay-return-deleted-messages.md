@@ -1,8 +1,0 @@
-# A clock jump let a replay store deleted messages again
-
-- **Found by:** an independent test of the core.
-- **Symptom:** after a merge with all clocks 40 days ahead, the replay of a deleted commit succeeded.
-- **Cause:** a merge dropped request digests by wall time alone.
-- **Fix:** merges use the [clock samples](clock-jumps-expire-live-sessions.md), as retention does.
-- **Cost:** after a jump or downtime, digests stay for up to 30 more days.
-- **Test:** `simulation`: `TestJumpOfAllClocksDoesNotEndReplayWindow`.

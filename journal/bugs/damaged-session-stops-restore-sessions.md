@@ -1,8 +1,0 @@
-# A damaged session stopped restore-sessions for all others
-
-- **Found by:** an independent test of backups.
-- **Symptom:** Each run ended at the first session with `data_loss`.
-- **Cause:** That error counted as a failure of the cluster.
-- **Fix:** It is reported for its session, and the import continues.
-- **Cost:** None.
-- **Test:** `TestDamagedSessionEndsNoImport`.

@@ -1,8 +1,0 @@
-# A waiting long poll ignored a narrowed token
-
-- **Found by:** an investigation of earlier suspicions.
-- **Symptom:** A long poll returned a message that was committed after its token had lost the session.
-- **Cause:** The check after the wait discarded the current principal.
-- **Fix:** `reauthorizeQuery` authorizes the request with it.
-- **Cost:** None.
-- **Test:** `TestLongPollReturnsNothingOutsideANarrowedPrefix`
