@@ -17,7 +17,6 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/platform/simsched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -79,24 +78,6 @@ type Cluster struct {
 	version, flushedIndex uint64
 	random                *rand.ChaCha8
 	segments              []segment
-}
-
-// Run calls test with a cluster of one empty, published partition, in a simulation with virtual time.
-func Run(t T, seed uint64, test func(*Cluster)) {
-	var failure any
-	err := simsched.New(seed).Run(365*24*time.Hour, func(process *simsched.Process) {
-		// Package rapid reports through panics, which must not end in the scheduler.
-		defer func() { failure = recover() }()
-		c := NewCluster(t, process)
-		test(c)
-		c.Close()
-	})
-	if err != nil {
-		t.Fatalf("%v", err)
-	}
-	if failure != nil {
-		panic(failure)
-	}
 }
 
 // NewCluster returns a cluster with one empty, published partition. The caller closes it.
