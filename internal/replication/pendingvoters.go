@@ -28,8 +28,13 @@ func (v pendingVoters) recordEntries(entries []*raftpb.Entry) error {
 		if err != nil {
 			return err
 		}
-		v.metadata.AppendedMemberships = append(slices.DeleteFunc(v.metadata.AppendedMemberships,
-			func(earlier *rpb.Membership) bool { return earlier.Index <= v.membership.Index }), membership)
+		// A second record of one entry would look like a later membership.
+		isObsolete := func(earlier *rpb.Membership) bool {
+			return earlier.Index <= v.membership.Index ||
+				earlier.Index == membership.Index && earlier.Term == membership.Term
+		}
+		v.metadata.AppendedMemberships = append(
+			slices.DeleteFunc(v.metadata.AppendedMemberships, isObsolete), membership)
 		v.log.SetMetadata(encode(v.metadata))
 	}
 	return nil
