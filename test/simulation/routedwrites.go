@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -65,10 +66,23 @@ func (sim *simulatedCluster) denyAttempt(sent *attempt) {
 }
 
 func (sim *simulatedCluster) checkDenial(sent *attempt) {
-	if sent.isDenied && sent.outcome != nil && sent.outcome.Error == nil {
+	if sent.isDenied && sent.outcome != nil && sent.outcome.Error == nil && !sim.repeatsEarlierResult(sent) {
 		sim.fail("the router reported a write to %q as failed without effect, but a node has answered %v",
 			sent.request.getSessionID(), sent.outcome)
 	}
+}
+
+// repeatsEarlierResult reports whether another call had the result of sent before sent started. The node has then
+// answered from its deduplication records, and sent had no effect.
+func (sim *simulatedCluster) repeatsEarlierResult(sent *attempt) bool {
+	return sent.request.hasCommitID() && slices.ContainsFunc(sim.attempts, func(earlier *attempt) bool {
+		return !earlier.isDenied && earlier.outcome != nil && earlier.operation.Error == "" &&
+			earlier.operation.ReturnTime < sent.operation.CallTime &&
+			earlier.request.getSessionID() == sent.request.getSessionID() &&
+			earlier.request.getCommitID() == sent.request.getCommitID() &&
+			proto.Equal(earlier.outcome.Commit, sent.outcome.Commit) &&
+			proto.Equal(earlier.outcome.Delete, sent.outcome.Delete)
+	})
 }
 
 // runOrderedWrites starts count appends, one per interval, and requires that they take effect in call order.
