@@ -28,12 +28,13 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// findObject returns the first object with suffix that contains text.
+// findObject returns the last object with suffix that contains text, because the earlier ones can belong to flushes
+// that an election has interrupted.
 func (f *fixture) findObject(store objstore.Store, suffix, text string) (key string, content []byte) {
 	f.t.Helper()
 	requireNoError(f.t, objstore.ListAll(f.ctx, store, format.ObjectPrefix, func(object objstore.ObjectInfo) error {
 		data, _ := store.Get(f.ctx, object.Key, 0, objstore.WholeObject) // It may have been collected.
-		if key == "" && strings.HasSuffix(object.Key, suffix) && bytes.Contains(data, []byte(text)) {
+		if strings.HasSuffix(object.Key, suffix) && bytes.Contains(data, []byte(text)) {
 			key, content = object.Key, data
 		}
 		return nil

@@ -12,24 +12,47 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// startFixtureWithTwoFlushes returns the IDs of the two sessions that the second flush of the first partition changed.
-func startFixtureWithTwoFlushes(t *testing.T) (f *fixture, continued, deleted string, revertManifests func()) {
-	f = startFixture(t, "--flush-interval=1h")
-	continued, deleted = findIDInFirstPartition("continued"), findIDInFirstPartition("deleted")
-	for _, id := range []string{continued, deleted, findIDInFirstPartition("intact"), "other partition"} {
+// In a twoFlushFixture, the second flush of the first partition has changed the sessions continued and deleted.
+type twoFlushFixture struct {
+	*fixture
+	continued, deleted string
+	firstManifest      *format.Manifest
+	firstKeys          []string
+}
+
+func startFixtureWithTwoFlushes(t *testing.T) *twoFlushFixture {
+	f := &twoFlushFixture{
+		fixture:   startFixture(t, "--flush-interval=1h"),
+		continued: findIDInFirstPartition("continued"), deleted: findIDInFirstPartition("deleted"),
+	}
+	for _, id := range []string{f.continued, f.deleted, findIDInFirstPartition("intact"), "other partition"} {
 		f.commitMessages(id, "a")
 	}
 	f.flushAll()
-	store, _ := f.listStoreKeys()
+	store, keys := f.listStoreKeys()
 	manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 	requireNoError(t, err)
-	f.commitMessages(continued, "b")
-	f.deleteSession(deleted)
+	f.firstManifest, f.firstKeys = manifests[0], keys
+	f.commitMessages(f.continued, "b")
+	f.deleteSession(f.deleted)
 	f.flushAll()
-	return f, continued, deleted, func() {
-		f.deleteManifestsOfFirstPartition()
-		requireNoError(t, bucket.PublishManifest(f.ctx, store, manifests[0]))
+	return f
+}
+
+func (f *twoFlushFixture) revertManifests() {
+	f.deleteManifestsOfFirstPartition()
+	store, _ := f.listStoreKeys()
+	requireNoError(f.t, bucket.PublishManifest(f.ctx, store, f.firstManifest))
+}
+
+// deleteDataOfSecondFlush includes the uploads that an election has interrupted, because a restore would adopt them.
+func (f *twoFlushFixture) deleteDataOfSecondFlush() {
+	store, keys := f.listStoreKeys()
+	isOtherKey := func(key string) bool {
+		return !strings.HasPrefix(key, format.ObjectPrefix+"0000000000000000") || !strings.HasSuffix(key, ".data") ||
+			slices.Contains(f.firstKeys, key)
 	}
+	requireNoError(f.t, store.Delete(f.ctx, slices.DeleteFunc(keys, isOtherKey)))
 }
 
 func (f *fixture) deleteManifestsOfFirstPartition() {
@@ -42,9 +65,9 @@ func (f *fixture) deleteManifestsOfFirstPartition() {
 }
 
 func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
-	f, continued, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+	f := startFixtureWithTwoFlushes(t)
 	f.KillNodes()
-	revertManifests()
+	f.revertManifests()
 	for _, node := range f.Nodes {
 		requireNoError(t, node.RemoveData(), node.Start())
 	}
@@ -57,7 +80,9 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 			t.Errorf("%s = %s, %v; expected %q, and failure = %t", arguments[0], output, err, expectedTexts, isFailure)
 		}
 	}
-	names := []string{cause, fmt.Sprintf("outdated session %q", continued), fmt.Sprintf("outdated session %q", deleted)}
+	names := []string{
+		cause, fmt.Sprintf("outdated session %q", f.continued), fmt.Sprintf("outdated session %q", f.deleted),
+	}
 	backupURL := f.formatStoreURL("qcommit/backups")
 	var commands sync.WaitGroup // Each waits for a publication.
 	commands.Go(func() { requireReport(true, names, "verify", "--store", f.StoreURL) })
@@ -72,56 +97,52 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 		"backup", "restore", "--from", backupURL, "--backup=latest", "--to", f.formatStoreURL("qcommit/restored"))
 	restore := []string{"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
 	// Without its data object, the restore cannot adopt the flush.
-	store, keys := f.listStoreKeys()
-	dataKeys := slices.DeleteFunc(keys, func(key string) bool {
-		return !strings.HasPrefix(key, format.ObjectPrefix+"0000000000000000") || !strings.HasSuffix(key, ".data")
-	})
-	requireNoError(t, store.Delete(f.ctx, dataKeys[len(dataKeys)-1:]))
-	_, keys = f.listStoreKeys()
+	f.deleteDataOfSecondFlush()
+	_, keys := f.listStoreKeys()
 	requireReport(true, []string{cause, "--discard-unpublished"}, append(restore, "--force")...)
 	_, remainingKeys := f.listStoreKeys()
 	if !slices.Equal(remainingKeys, keys) {
 		t.Errorf("after the refusal, the store has the keys %q; expected %q", remainingKeys, keys)
 	}
-	requireReport(false, []string{cause, continued, deleted}, append(restore, "--discard-unpublished")...)
-	f.requireMessages(continued, "a")
+	requireReport(false, []string{cause, f.continued, f.deleted}, append(restore, "--discard-unpublished")...)
+	f.requireMessages(f.continued, "a")
 	f.requireMessages("other partition", "a")
 	f.runCommand("verify", "--store", f.StoreURL)
 	requireReport(true, []string{cause, "1 sessions created"}, "backup", "restore-sessions", "--from", backupURL,
-		"--backup=latest", "--session", deleted, "--add-prefix=copy/", "--endpoints", f.GetEndpoints()[0])
+		"--backup=latest", "--session", f.deleted, "--add-prefix=copy/", "--endpoints", f.GetEndpoints()[0])
 }
 
 func TestRestoreAdoptsAFlushWithoutManifest(t *testing.T) {
-	f, continued, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+	f := startFixtureWithTwoFlushes(t)
 	f.KillNodes()
-	revertManifests()
+	f.revertManifests()
 	for _, node := range f.Nodes {
 		requireNoError(t, node.RemoveData(), node.Start())
 	}
 	f.runCommand("init", "--restore", "--endpoints", strings.Join(f.GetEndpoints(), ","))
-	f.requireMessages(continued, "a", "b")
-	f.requireMissing(deleted)
+	f.requireMessages(f.continued, "a", "b")
+	f.requireMissing(f.deleted)
 }
 
 func TestRecoverFromBucketPublishesALostManifestAgain(t *testing.T) {
 	t.Parallel()
 	for _, loss := range []string{"newest", "all"} {
 		t.Run(loss, func(t *testing.T) {
-			f, continued, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+			f := startFixtureWithTwoFlushes(t)
 			if loss == "all" {
 				f.deleteManifestsOfFirstPartition()
 			} else {
-				revertManifests()
+				f.revertManifests()
 			}
 			requireNoError(t, f.runRecover("--from-bucket", "--force", "--allow-missing-data"))
-			f.requireMessages(continued, "a", "b")
-			f.requireMissing(deleted)
+			f.requireMessages(f.continued, "a", "b")
+			f.requireMissing(f.deleted)
 		})
 	}
 }
 
 func TestRecoverFromBucketWithoutManifestAndQuorumSavesOtherPartitions(t *testing.T) {
-	f, continued, _, _ := startFixtureWithTwoFlushes(t)
+	f := startFixtureWithTwoFlushes(t)
 	f.KillNodes()
 	f.deleteManifestsOfFirstPartition()
 	requireNoError(t, f.Nodes[1].RemoveData(), f.Nodes[2].RemoveData())
@@ -132,22 +153,19 @@ func TestRecoverFromBucketWithoutManifestAndQuorumSavesOtherPartitions(t *testin
 	requireErrorText(t, f.runRecover("--from-bucket", "--force"), "--allow-missing-data")
 	requireNoError(t, f.runRecover("--from-bucket", "--force", "--allow-missing-data"))
 	f.requireMessages("other partition", "a")
-	f.requireMissing(continued)
+	f.requireMissing(f.continued)
 }
 
 // The copy proves that the flush was published, so --discard-unpublished must not undo its delete.
 func TestRestoreUsesManifestCopyThatNamesAMissingObject(t *testing.T) {
-	f, _, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+	f := startFixtureWithTwoFlushes(t)
 	f.KillNodes()
-	store, keys := f.listStoreKeys()
+	store, _ := f.listStoreKeys()
 	manifests, err := bucket.LoadManifests(f.ctx, store, keyspace.AllHashes)
 	requireNoError(t, err)
-	revertManifests()
-	dataKeys := slices.DeleteFunc(keys, func(key string) bool {
-		return !strings.HasPrefix(key, format.ObjectPrefix+"0000000000000000") || !strings.HasSuffix(key, ".data")
-	})
-	requireNoError(t, bucket.WriteManifestCopy(f.ctx, store, manifests[0]),
-		store.Delete(f.ctx, dataKeys[len(dataKeys)-1:]))
+	f.revertManifests()
+	f.deleteDataOfSecondFlush()
+	requireNoError(t, bucket.WriteManifestCopy(f.ctx, store, manifests[0]))
 	for _, node := range f.Nodes {
 		requireNoError(t, node.RemoveData(), node.Start())
 	}
@@ -159,7 +177,7 @@ func TestRestoreUsesManifestCopyThatNamesAMissingObject(t *testing.T) {
 		t.Errorf("init printed %s; expected a warning of the missing object", output)
 	}
 	listed := string(f.runCommand("list", endpoints))
-	if strings.Contains(listed, deleted) || !strings.Contains(listed, "other partition") {
-		t.Errorf("the restored cluster lists %s; expected all sessions except %q", listed, deleted)
+	if strings.Contains(listed, f.deleted) || !strings.Contains(listed, "other partition") {
+		t.Errorf("the restored cluster lists %s; expected all sessions except %q", listed, f.deleted)
 	}
 }

@@ -49,8 +49,10 @@ func TestSlowLogAttributesASlowSyncToItsStage(t *testing.T) {
 			total := stages["validation"] + stages["proposal"] + stages["replication"] + stages["apply"] +
 				stages["completion"]
 			ownSync, isSynced := stages["own_sync"]
-			if total != record.Execution || stages["replication"] < syncDelay ||
-				isSynced && (ownSync < syncDelay || ownSync > stages["replication"]) {
+			// The stage apply starts with the event loop's iteration, which can begin before the sync has ended.
+			untilApplied := stages["replication"] + stages["apply"]
+			if total != record.Execution || untilApplied < syncDelay ||
+				isSynced && (ownSync < syncDelay || ownSync > untilApplied) {
 				t.Fatalf("record is %+v; expected stages that add up, and syncs of at least %v", record, syncDelay)
 			}
 			for name, duration := range stages {
@@ -58,10 +60,10 @@ func TestSlowLogAttributesASlowSyncToItsStage(t *testing.T) {
 					t.Fatalf("stage %s takes %v", name, duration)
 				}
 			}
-			hasOwnSync = hasOwnSync || isSynced
+			hasOwnSync = hasOwnSync || isSynced && ownSync <= stages["replication"]+syncDelay/10
 		}
 		if !hasOwnSync {
-			return errors.New("no record has the leader's own sync")
+			return errors.New("no record has the leader's own sync within its replication")
 		}
 		return nil
 	})

@@ -11,8 +11,12 @@ import (
 
 func TestStatusNamesSlowNodeThatLeadsNothing(t *testing.T) {
 	f := startFixture(t, "--test-faults")
+	// The balancer moves leaderships only to nodes with spare CPU time, which concurrent tests can take.
+	for _, node := range f.Nodes {
+		requireNoError(t, node.SetFaults(f.ctx, devcluster.Faults{HidesCPUUsage: true}))
+	}
 	load, slow := f.startLoad(bench.Options{}), f.Nodes[1]
-	requireNoError(t, slow.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 100}))
+	requireNoError(t, slow.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 100, HidesCPUUsage: true}))
 	address := regexp.QuoteMeta(slow.GRPCAddress)
 	expected := regexp.MustCompile(address + ` .* live +\d+ +0 (?s:.*)` +
 		`SLOW NODE +REASON\n` + address + ` .* ms, typical`)

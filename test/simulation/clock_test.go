@@ -128,10 +128,12 @@ func TestSlowClockOfLeaderDeletesNoSessionWhileFollowerIsStopped(t *testing.T) {
 					s.a.holdDown(false)()
 				}
 				s.pinnedMachine = s.a
+				var sessionID string
 				s.waitUntil("a commit on A", func() error {
-					// After a fixed delay, the balancer could have moved the partition to B each time.
+					// B can win every election of one partition, or receive it from the balancer after a fixed delay.
 					s.sleep(s.random.drawDuration(time.Second, 3*time.Second))
-					_, err := s.writeSession(s.newAppend(s.sessions[0].id), 1)
+					sessionID = drawElement(s.random, s.sessions...).id
+					_, err := s.writeSession(s.newAppend(sessionID), 1)
 					if err != nil {
 						s.b.holdDown(false)()
 					}
@@ -141,7 +143,7 @@ func TestSlowClockOfLeaderDeletesNoSessionWhileFollowerIsStopped(t *testing.T) {
 				s.requireFlush()
 				s.a.jumpClock(48 * time.Hour)
 				s.sleep(130 * time.Second) // A retention scan runs every minute.
-				if _, err := s.statSession(s.sessions[0].id, 20); err != nil {
+				if _, err := s.statSession(sessionID, 20); err != nil {
 					s.fail("stat of a session that is younger than the retention time: %v", err)
 				}
 			})

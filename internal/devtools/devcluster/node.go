@@ -21,6 +21,8 @@ type Faults struct {
 	BlockedAddresses        []string `json:"blocked_addresses"`
 	SyncDelayMilliseconds   int64    `json:"sync_delay_ms"`
 	ClockOffsetMilliseconds int64    `json:"clock_offset_ms"`
+	// HidesCPUUsage makes the node's utilization that of its event loops, whatever else runs on its processors.
+	HidesCPUUsage bool `json:"hides_cpu_usage,omitempty"`
 }
 
 // SetFaults replaces all faults of the node.

@@ -21,6 +21,7 @@ const maxFaultRequestSize = 1 << 20
 type faults struct {
 	network                *transport.TCP
 	syncDelay, clockOffset atomic.Int64
+	hidesCPUUsage          atomic.Bool
 }
 
 // FaultOptions select the faults that a test injects.
@@ -31,7 +32,7 @@ type FaultOptions struct {
 	ServesFaults bool
 }
 
-// installFaults wraps the clock and the disk of config. It returns the handler that controls them, or nil.
+// installFaults wraps the clock, disk and CPU meter of config. It returns the handler that controls them, or nil.
 func (o FaultOptions) installFaults(config *node.Config, network *transport.TCP) (http.Handler, error) {
 	if o.SyncDelay < 0 {
 		return nil, fmt.Errorf("--test-sync-delay is %v, but the minimum is 0", o.SyncDelay)
@@ -46,6 +47,13 @@ func (o FaultOptions) installFaults(config *node.Config, network *transport.TCP)
 		return nil, nil
 	}
 	config.Runtime = offsetRuntime{config.Runtime, f}
+	measureCPU := config.MeasureCPU
+	config.MeasureCPU = func() float64 {
+		if f.hidesCPUUsage.Load() {
+			return 0
+		}
+		return measureCPU()
+	}
 	return f, nil
 }
 
@@ -55,6 +63,7 @@ func (f *faults) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		BlockedAddresses []string `json:"blocked_addresses"`
 		SyncDelayMs      int64    `json:"sync_delay_ms"`
 		ClockOffsetMs    int64    `json:"clock_offset_ms"`
+		HidesCPUUsage    bool     `json:"hides_cpu_usage"`
 	}
 	decoder := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxFaultRequestSize))
 	decoder.DisallowUnknownFields()
@@ -65,6 +74,7 @@ func (f *faults) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	f.network.SetBlockedAddresses(body.BlockedAddresses)
 	f.syncDelay.Store(body.SyncDelayMs * int64(time.Millisecond))
 	f.clockOffset.Store(body.ClockOffsetMs * int64(time.Millisecond))
+	f.hidesCPUUsage.Store(body.HidesCPUUsage)
 }
 
 type offsetRuntime struct {
