@@ -47,6 +47,16 @@ func extractRelease(t *testing.T, archivePath string) (directory string, content
 	return directory, content
 }
 
+// removeWriters returns sessions as they are after a restore, which ends every epoch.
+func removeWriters(sessions map[string]storedSession) map[string]storedSession {
+	restored := map[string]storedSession{}
+	for id, session := range sessions {
+		session.WriterEpoch, session.Sequence = 0, 0
+		restored[id] = session
+	}
+	return restored
+}
+
 // requireSessions compares reads, the list and then the bucket with expected.
 func (f *fixture) requireSessions(expected map[string]storedSession) {
 	f.t.Helper()
@@ -67,6 +77,11 @@ func (f *fixture) requireSessions(expected map[string]storedSession) {
 		if err != nil || stat.Version != session.Version || stat.FirstIndex != session.FirstIndex {
 			f.t.Fatalf("stat of %q = %v, %v; expected version %d and first index %d",
 				id, stat, err, session.Version, session.FirstIndex)
+		}
+		hasWriter := stat.WriterEpoch == session.WriterEpoch && stat.Sequence == session.Sequence
+		if stat.Closed != session.IsClosed || !hasWriter {
+			f.t.Fatalf("stat of %q = %v; expected closed %t, writer epoch %d and sequence %d",
+				id, stat, session.IsClosed, session.WriterEpoch, session.Sequence)
 		}
 	}
 	for summary, err := range f.client.ListAll(f.ctx, "") {
@@ -144,7 +159,7 @@ func TestDataOfReleasesOpens(t *testing.T) {
 				t.Fatalf("the export has %d bytes and differs from the release's %d", len(export), len(content.Export))
 			}
 			f.requireRetries(content, content.Flushed)
-			f.requireSessions(content.Flushed)
+			f.requireSessions(removeWriters(content.Flushed))
 		})
 	}
 }
@@ -170,7 +185,7 @@ func TestBackupsOfReleasesRestore(t *testing.T) {
 				runBinary(t, "verify", "--store", repositoryURL, "--backup", id)
 				runBinary(t, "backup", "restore", "--from", repositoryURL, "--backup", id, "--to", restoredURL)
 				f := startCluster(t, devcluster.Options{StoreURL: restoredURL, InitArguments: []string{"--restore"}})
-				f.requireSessions(sessions)
+				f.requireSessions(removeWriters(sessions))
 				f.runCommand("backup", "prune", "--from", repositoryURL, "--keep-last=1")
 				export := f.runCommand("export", "--store", repositoryURL, "--backup=latest")
 				if !slices.Equal(sortLines(export), sortLines(content.Export)) {
@@ -194,7 +209,7 @@ func runBinary(t *testing.T, arguments ...string) {
 
 func TestTokensOfReleasesKeepTheirRights(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"73c4f65", "51fb73e", "bd29a1d", "b9f5e58"} {
+	for _, commit := range []string{"73c4f65", "51fb73e", "bd29a1d", "b9f5e58", "3728e5f"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			releaseDirectory, content := extractRelease(t, "testdata/release-"+commit+".tar.zst")

@@ -26,7 +26,7 @@ import (
 )
 
 // scripts/write-release-fixture runs this file in the source tree of a release, so it may use only
-// what that release has.
+// what that release has. The stored fixtures before 0.5.0 have no writers.
 
 const (
 	expectedFileName = "expected.json"
@@ -51,6 +51,9 @@ type storedSession struct {
 	IsDeleted           bool
 	Version, FirstIndex uint64
 	Messages            [][]byte
+	IsClosed            bool
+	WriterEpoch         uint64
+	Sequence            uint64
 }
 
 type storedCommit struct {
@@ -107,7 +110,12 @@ func (w *releaseWriter) applyCommit(request *client.CommitRequest) {
 		session.Messages, session.FirstIndex = session.Messages[*request.TrimBefore-
 			session.FirstIndex:], *request.TrimBefore
 	}
-	session.Version, session.IsDeleted = w.commitRequest(request).Version, false
+	response := w.commitRequest(request)
+	session.Version, session.IsDeleted = response.Version, false
+	session.IsClosed, session.Sequence = request.Close, request.Sequence
+	if request.AcquireWriter {
+		session.WriterEpoch = response.WriterEpoch
+	}
 	w.sessions[request.SessionId] = session
 }
 
@@ -140,6 +148,10 @@ func (w *releaseWriter) writeRound(round int) {
 		},
 	}
 	w.applyCommit(large)
+	w.writeTurn(fmt.Sprint("turn-", round))
+	w.applyCommit(&client.CommitRequest{
+		SessionId: fmt.Sprint("closed-", round), Messages: w.generateMessages(1), Close: true,
+	})
 	retried := &client.CommitRequest{
 		SessionId: "retried", CommitId: fmt.Sprint("round-", round), Messages: w.generateMessages(1),
 	}
@@ -147,6 +159,17 @@ func (w *releaseWriter) writeRound(round int) {
 	w.retries = append(w.retries, storedCommit{
 		retried.SessionId, retried.CommitId, retried.Messages, w.sessions[retried.SessionId].Version,
 	})
+}
+
+// writeTurn acquires a writer, and makes small commits with its sequences.
+func (w *releaseWriter) writeTurn(sessionID string) {
+	w.applyCommit(&client.CommitRequest{SessionId: sessionID, AcquireWriter: true})
+	for sequence := range uint64(8) {
+		w.applyCommit(&client.CommitRequest{
+			SessionId: sessionID, Messages: [][]byte{w.generateText("abc ", 20)},
+			WriterEpoch: w.sessions[sessionID].WriterEpoch, Sequence: sequence + 1,
+		})
+	}
 }
 
 // waitForRun waits until a manifest in the bucket has a run that matches.

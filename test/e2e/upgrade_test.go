@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
@@ -76,8 +77,15 @@ func (f *fixture) runOldLoad(oldBinary string, round int, readsBucket bool) erro
 	return nil
 }
 
-// The cluster is upgraded, rolled back, upgraded again and finalized. Clients of both versions run throughout, and none
-// may see an error.
+// fetchFormatVersion returns the oldest supported version for a release whose status has none.
+func (f *fixture) fetchFormatVersion() clusterformat.Version {
+	status, err := f.Nodes[0].GetStatus(f.ctx)
+	requireNoError(f.t, err)
+	return max(clusterformat.Version(status.FormatVersion), clusterformat.Oldest)
+}
+
+// The cluster is upgraded, rolled back and upgraded again, and finalized if the old release has an older format.
+// Clients of both versions run throughout, and none may see an error.
 func TestRollingUpgrade(t *testing.T) {
 	oldBinary := os.Getenv("QCOMMIT_OLD_BINARY")
 	if oldBinary == "" {
@@ -89,6 +97,8 @@ func TestRollingUpgrade(t *testing.T) {
 	f := startCluster(t, devcluster.Options{
 		Executable: link, NodeArguments: []string{"--flush-interval=2s", "--erase-deadline=40s"},
 	})
+	oldFormat := f.fetchFormatVersion()
+	needsFinalization := oldFormat < clusterformat.Newest
 	load := f.startLoad(bench.Options{})
 	finishLargeCommits := repeatInBackground(t, func(round int) error {
 		return f.exchangeLargeCommit(f.ctx, oldBinary, round)
@@ -102,15 +112,18 @@ func TestRollingUpgrade(t *testing.T) {
 		load.waitForCommits()
 	}
 	for index, node := range f.Nodes {
-		requireNoError(t, f.checkOutput("exit status 1", "upgrade", "finalize"))
+		if needsFinalization {
+			requireNoError(t, f.checkOutput("exit status 1", "upgrade", "finalize"))
+		}
 		restartNode(node, executable)
 		f.runCommand("split", "--endpoints", node.GRPCAddress, fmt.Sprintf("%x000000000000000", 5*index+1))
 	}
 	f.waitForEncryptedData()
-	waitUntil(f.ctx, t, func() error {
-		return f.checkOutput("would raise the format version from 4 to 5", "upgrade", "finalize", "--dry-run")
-	})
-	requireNoError(t, f.checkOutput("version 4, not finalized", "status"))
+	if needsFinalization {
+		expected := fmt.Sprintf("would raise the format version from %d to %d", oldFormat, clusterformat.Newest)
+		waitUntil(f.ctx, t, func() error { return f.checkOutput(expected, "upgrade", "finalize", "--dry-run") })
+		requireNoError(t, f.checkOutput(fmt.Sprintf("version %d, not finalized", oldFormat), "status"))
+	}
 	for _, binary := range []string{oldBinary, executable} {
 		for _, node := range f.Nodes {
 			restartNode(node, binary)
@@ -124,17 +137,17 @@ func TestRollingUpgrade(t *testing.T) {
 		return f.runOldLoad(oldBinary, 1000+round, false)
 	})
 	waitUntil(f.ctx, t, func() error { return f.checkOutput("exit status 0", "upgrade", "finalize", "--json") })
-	requireNoError(t, f.checkOutput("version 5, finalized", "status"))
+	requireNoError(t, f.checkOutput(fmt.Sprintf("version %d, finalized", clusterformat.Newest), "status"))
 
-	refused := f.Nodes[0]
-	selectBinary(oldBinary)
-	requireNoError(t, refused.Stop())
-	err := errors.Join(refused.Start(), refused.WaitUntilReady(f.ctx))
-	if !strings.Contains(fmt.Sprint(err), "node identity has format version 5") {
-		t.Fatalf("the start of the old binary returned %v, expected the refusal of its disk", err)
+	if needsFinalization {
+		refused := f.Nodes[0]
+		selectBinary(oldBinary)
+		requireNoError(t, refused.Stop())
+		requireErrorText(t, errors.Join(refused.Start(), refused.WaitUntilReady(f.ctx)),
+			fmt.Sprintf("node identity has format version %d", clusterformat.Newest))
+		selectBinary(executable)
+		requireNoError(t, refused.Start(), refused.WaitUntilReady(f.ctx))
 	}
-	selectBinary(executable)
-	requireNoError(t, refused.Start(), refused.WaitUntilReady(f.ctx))
 	load.waitForCommits()
 	finishOldClients()
 	finishLargeCommits()

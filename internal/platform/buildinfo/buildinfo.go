@@ -8,7 +8,7 @@ import (
 
 // release is the version of the source tree, and of the Python and TypeScript packages. It needs no build flag, so
 // that every build has one.
-const release = "0.5.0"
+const release = "0.6.0"
 
 // linkedRevision is set with -ldflags -X by the Makefile and the Dockerfile.
 var linkedRevision string
