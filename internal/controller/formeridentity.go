@@ -11,6 +11,9 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
+// GetMap returns the newest map that the node knows.
+func (a *Agent) GetMap() *clustermap.Map { return a.getMap() }
+
 // WaitUntilFormerIdentityIsReplaced returns once no group has a replica of the node that used this data
 // directory before. That node may have had another address, and a damaged log does not tell its ID.
 // Every node with replicas is therefore a candidate until it has answered a probe.

@@ -68,6 +68,7 @@ func (r *recoveryExecutor) handleForceGroups(request *message) {
 		for _, group := range loss.ForcedGroups {
 			forced := replication.ForcedLog{
 				HighestTerm: group.HighestTerm, HighestIndex: group.HighestIndex, LostNodeIDs: loss.NodeIds,
+				Generation: loss.Generation,
 			}
 			if group.FirstHash == GroupID {
 				host.FindLoop(GroupID).GroupSet().ForceMembership(GroupID, forced)

@@ -23,9 +23,10 @@ const (
 // The kinds of logs that a node quarantines. The directory is KIND-wal-RANDOM-CLUSTER, followed by -NODE
 // for a retiredLog that was an old copy.
 const (
-	// A retiredLog stays until its cluster has replaced its replicas. In another cluster it is abandoned.
+	// A retiredLog stays until its cluster has replaced its replicas, and then becomes one of the other kinds. In
+	// another cluster it is abandoned.
 	retiredLog = "retired"
-	// A flushedLog holds nothing that the bucket lacks, and stays until the node has joined the next cluster.
+	// A flushedLog holds nothing that the bucket and the cluster lack, and stays until the node has joined.
 	flushedLog = "flushed"
 	// An abandonedLog may hold the only copy of acknowledged commits. Only an operator removes it.
 	abandonedLog = "abandoned"
@@ -136,13 +137,34 @@ func (n *Node) removeRetiredLogs() error {
 			return err
 		}
 		for _, log := range slices.DeleteFunc(logs, oldLog.isAbandoned) {
-			if err := n.config.FS.Remove(log.name); err != nil {
+			if err := n.removeOrKeepLog(log); err != nil {
 				return err
 			}
-			n.config.Logger.Info("removed a retired log", "directory", log.name)
 		}
 		if err := sched.Sleep(n.ctx, n.config.Runtime, abandonedLogInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// removeOrKeepLog is the only deletion of a quarantined log. It renames one that may be the last copy of a commit.
+func (n *Node) removeOrKeepLog(log oldLog) error {
+	fs, kind := n.config.FS, log.kind
+	if kind == retiredLog {
+		var err error
+		if kind, err = n.classifyRetiredLog(log.name); err != nil {
+			n.config.Logger.Warn("cannot inspect a retired log; will retry", "directory", log.name, "error", err)
+			return nil
+		}
+	}
+	if kind != flushedLog {
+		name := kind + strings.TrimPrefix(log.name, retiredLog)
+		n.config.Logger.Error("keeping a retired log that may hold commits which the cluster lacks", "directory", name)
+		return errors.Join(fs.Rename(log.name, name), fs.SyncDirectory("."))
+	}
+	if err := fs.Remove(log.name); err != nil {
+		return err
+	}
+	n.config.Logger.Info("removed a retired log", "directory", log.name)
+	return nil
 }

@@ -30,11 +30,14 @@ func (p *partition) mayAcceptWrites() bool {
 
 // HasUnflushedWrites reports whether a local log may hold a write that is not published.
 func (s *Shard) HasUnflushedWrites() bool {
-	return slices.ContainsFunc(s.partitions, func(p *partition) bool {
-		status := p.state.Group.GetStatus()
-		return status.AppliedIndex < status.LastIndex || p.state.HasUnpublishedWrite() ||
-			p.state.IsPublicationPending && p.state.Group.IsElected()
-	})
+	return slices.ContainsFunc(s.partitions, (*partition).HasUnflushedWrites)
+}
+
+// HasUnflushedWrites implements replication.StateMachine.
+func (p *partition) HasUnflushedWrites() bool {
+	status := p.state.Group.GetStatus()
+	return status.AppliedIndex < status.LastIndex || p.state.HasUnpublishedWrite() ||
+		p.state.IsPublicationPending && p.state.Group.IsElected()
 }
 
 // ListPendingManifests returns the manifests from the snapshots of release 0.4.0 that the bucket may lack.

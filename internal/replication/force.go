@@ -16,6 +16,8 @@ const paddingBatchLength = 4096
 type ForcedLog struct {
 	// HighestTerm and HighestIndex cover the logs and the memberships of all surviving replicas.
 	HighestTerm, HighestIndex uint64
+	// Generation identifies the new history. It exceeds that of every earlier recovery.
+	Generation uint64
 	// StateIndex is the highest log index in the state machine. A snapshot's state can be newer than the log.
 	StateIndex uint64
 	// Entries follow the whole log. The first has the index of the forced membership.
@@ -36,8 +38,9 @@ func (s *GroupSet) ForceMembership(groupID uint64, forced ForcedLog) {
 		g.knownMembership.Index > forced.HighestIndex {
 		return
 	}
-	lastIndex := g.getLogEnd().index
-	index, term := max(lastIndex, forced.HighestIndex, forced.StateIndex)+1, max(g.term, forced.HighestTerm)+1
+	lastTerm, lastIndex := g.getLogEnd().term, g.getLogEnd().index
+	index := max(lastIndex, forced.HighestIndex, forced.StateIndex) + 1
+	term := max(g.term+1, forced.HighestTerm+1, forced.Generation<<historyShift)
 	_, commitIndex := g.log.GetLastCommitted()
 	hardState := &raftpb.HardState{Term: &term, Vote: new(raft.None), Commit: &commitIndex}
 	var entries []*raftpb.Entry
@@ -54,8 +57,11 @@ func (s *GroupSet) ForceMembership(groupID uint64, forced ForcedLog) {
 	g.log.Append(hardState, entries)
 	// The checkpoint is the last record, so after a crash the forced membership implies the forced entries.
 	self := &rpb.Member{ReplicaId: g.replicaID, NodeId: s.host.NodeID(), Address: s.options.Address}
-	lostNodeIDs := slices.Concat(g.knownMembership.LostNodeIds, forced.LostNodeIDs)
-	g.setMembership(&rpb.Membership{Index: index, Members: []*rpb.Member{self}, LostNodeIds: lostNodeIDs})
+	logEnds := append(slices.Clone(g.membership.RecoveredLogEnds), &rpb.EntryPosition{Term: lastTerm, Index: lastIndex})
+	g.setMembership(&rpb.Membership{
+		Index: index, Term: term, Members: []*rpb.Member{self}, RecoveredLogEnds: logEnds,
+		LostNodeIds: slices.Concat(g.knownMembership.LostNodeIds, forced.LostNodeIDs),
+	})
 	g.Checkpoint(g.checkpointIndex, g.checkpointState)
 	g.close()
 	s.loadGroup(g.log)

@@ -84,8 +84,8 @@ func (s *GroupSet) CreateGroup(id uint64, members []*rpb.Member, state []byte) e
 	return s.host.Err()
 }
 
-func (s *GroupSet) createEmptyReplica(id, replicaID, membershipIndex uint64, isNew bool) *Group {
-	metadata := &rpb.ReplicaMetadata{ReplicaId: replicaID, CreationIndex: membershipIndex}
+func (s *GroupSet) createEmptyReplica(id, replicaID, term, membershipIndex uint64, isNew bool) *Group {
+	metadata := &rpb.ReplicaMetadata{ReplicaId: replicaID, CreationTerm: term, CreationIndex: membershipIndex}
 	group := s.loadGroup(s.options.Log.CreateGroup(id, logstore.GroupState{Metadata: encode(metadata)}))
 	group.rejoinCheck.start(isNew || s.options.IsFirstBoot)
 	group.logger.Info("created an empty replica")
@@ -182,15 +182,6 @@ func (g *Group) close() {
 	}
 }
 
-// remove deletes a replica that a committed membership excludes.
-func (g *Group) remove() {
-	g.logger.Info("removing the replica")
-	g.close()
-	g.log.Delete()
-	g.set.setGroup(g.id, nil)
-	g.options.Table.releaseGroup(g.id)
-}
-
 // ID returns the group's ID.
 func (g *Group) ID() uint64 { return g.id }
 
@@ -241,7 +232,7 @@ func (g *Group) Wake() {
 }
 
 func (g *Group) tick() {
-	if g.hasAppliedRemoval() && g.tryRemove(g.membership.Index) {
+	if g.hasAppliedRemoval() && g.tryRemove(g.membership) {
 		return
 	}
 	g.commitKnownMembership()

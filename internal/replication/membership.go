@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -53,41 +54,28 @@ func (g *Group) getMembershipIndex() uint64 {
 	return max(g.knownMembership.Index, g.metadata.CreationIndex)
 }
 
+// isNewMembership reports whether membership follows the known one, and does not precede the creation of the replica.
+func (g *Group) isNewMembership(membership *rpb.Membership) bool {
+	known := g.knownMembership
+	term := cmp.Or(known.Term, g.getLogEnd().term, g.metadata.CreationTerm)
+	return CompareMemberships(membership, &rpb.Membership{Term: term, Index: known.Index}) > 0 &&
+		CompareMemberships(membership, &rpb.Membership{Term: term, Index: g.metadata.CreationIndex}) >= 0
+}
+
 // ObserveMembership takes note of a committed membership, and deletes a local replica that it excludes. If a
 // recovery has forced the group without this node, the replica can have the only copy of a commit. The node then
 // stops with ErrRevoked, after which it keeps a log with unpublished entries.
 func (s *GroupSet) ObserveMembership(groupID uint64, membership *rpb.Membership) {
 	g := s.groups[groupID]
 	switch {
-	case g == nil || membership.GetIndex() <= g.knownMembership.Index || membership.Index < g.metadata.CreationIndex:
+	case g == nil || !g.isNewMembership(membership):
 	case findMember(membership, g.replicaID) != nil:
 		g.knownMembership = membership
 	case slices.Contains(membership.LostNodeIds, s.host.NodeID()):
 		g.failOnError(fmt.Errorf("%w: a recovery has forced a membership without the node", ErrRevoked))
 	default:
-		g.tryRemove(membership.Index)
+		g.tryRemove(membership)
 	}
-}
-
-// hasAppliedRemoval reports whether the replica has applied a membership that excludes it, because tryRemove had to
-// wait. ObserveMembership ignores that membership from then on.
-func (g *Group) hasAppliedRemoval() bool {
-	return len(g.membership.Members) > 0 && g.membership.Index >= g.getMembershipIndex() &&
-		findMember(g.membership, g.replicaID) == nil
-}
-
-// tryRemove deletes a replica that the membership at index excludes. It first lets the replica apply its committed
-// entries before index, because a group that one of them creates counts it as a voter. The callers repeat the attempt.
-func (g *Group) tryRemove(index uint64) bool {
-	if _, commitIndex := g.log.GetLastCommitted(); g.appliedIndex < min(commitIndex, index) {
-		return false
-	}
-	if !g.options.Verifier.GetState(g.host.Now()).isCurrent() {
-		g.isRemovalDeferred = true
-		return false // After ErrRevoked the node keeps its log.
-	}
-	g.remove()
-	return true
 }
 
 func (g *Group) applyMembership(entry *raftpb.Entry) error {
@@ -98,9 +86,8 @@ func (g *Group) applyMembership(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	membership.LostNodeIds = g.membership.LostNodeIds
-	g.set.ObserveMembership(g.id, membership)
-	if g.isClosed {
+	g.set.ObserveMembership(g.id, inheritRecoveries(membership, g.membership))
+	if !g.isRunning() {
 		return nil
 	}
 	g.node.ApplyConfChange(change)

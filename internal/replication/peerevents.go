@@ -41,12 +41,11 @@ func (s *GroupSet) HandleFrame(p *peers.Peer, frame *rpb.Frame) {
 // missing voter, which would have forgotten its log and its votes.
 func (s *GroupSet) handleRaftMessage(p *peers.Peer, message *rpb.RaftMessage) {
 	group := s.groups[message.GroupId]
-	if group != nil && group.replicaID != message.To && message.LearnerMembershipIndex > group.getMembershipIndex() &&
-		group.tryRemove(message.LearnerMembershipIndex) {
-		group = nil
+	if group != nil && group.replicaID != message.To && message.LearnerMembershipIndex != 0 {
+		group.query(p) // The membership in the report decides whether this replica has left the group.
 	}
 	if group == nil && message.LearnerMembershipIndex != 0 && s.claimGroup(message.GroupId) {
-		group = s.createEmptyReplica(message.GroupId, message.To, message.LearnerMembershipIndex, false)
+		group = s.createEmptyReplica(message.GroupId, message.To, message.Term, message.LearnerMembershipIndex, false)
 	}
 	if group == nil || group.replicaID != message.To {
 		s.sendReport(p, message.GroupId, 0)

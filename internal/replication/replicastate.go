@@ -73,7 +73,7 @@ func (s *replicaState) GetVoterCount() int {
 
 func (s *replicaState) setMembership(membership *rpb.Membership) {
 	s.membership = membership
-	if membership.Index >= s.knownMembership.Index {
+	if CompareMemberships(membership, s.knownMembership) >= 0 {
 		s.knownMembership = membership
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -92,6 +93,9 @@ func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
 		report.MaySplit = maySplit
+	}
+	if len(report.Membership.GetMembers()) == 0 {
+		report.Membership = cmp.Or(s.getRemovalMembership(groupID), report.Membership)
 	}
 	frame := s.host.GetFrame(p, true)
 	frame.Reports = append(frame.Reports, report)

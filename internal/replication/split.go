@@ -78,13 +78,14 @@ func (g *Group) PrepareSplit(startIndex, index uint64) error {
 // The child runs on another shard if there is one, because both halves have the same leader at first.
 func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex uint64, state []byte) {
 	defer g.set.publishLastChildID(g)
-	membership := &rpb.Membership{Index: index, Members: members}
 	g.failOnError(g.splits.recordSplit(g.log, index))
 	if index <= g.metadata.SplitIndex {
 		return
 	}
 	entries := g.logLoader.splitEntries
 	g.logLoader.splitEntries = nil
+	term := entries[len(entries)-1].GetTerm()
+	membership := inheritRecoveries(&rpb.Membership{Index: index, Term: term, Members: members}, g.membership)
 	shardIndex := g.options.Table.chooseChildShard(g.options.ShardIndex)
 	if findMember(membership, g.replicaID) != nil && g.options.Table.claimGroup(childID, shardIndex) {
 		startTerm, err := g.log.Term(startIndex)
@@ -97,7 +98,7 @@ func (g *Group) Split(childID, index uint64, members []*rpb.Member, startIndex u
 				ReplicaId: g.replicaID, CreationIndex: index, SplitIndex: index, LastChildId: g.metadata.LastChildId,
 			}),
 			Snapshot:  buildSnapshot(startIndex, startTerm, membership, state),
-			HardState: &raftpb.HardState{Term: new(entries[len(entries)-1].GetTerm()), Commit: &index},
+			HardState: &raftpb.HardState{Term: &term, Commit: &index},
 			Entries:   entries,
 		})
 		g.host.RunOnShard(shardIndex, newChildLoader(g, log, index))
@@ -136,7 +137,7 @@ func (g *Group) SplitEmpty(childID, index uint64) {
 		return
 	}
 	if g.set.claimGroup(childID) {
-		g.set.createEmptyReplica(childID, g.replicaID, index, !g.rejoinCheck.MayPredateBoot(index))
+		g.set.createEmptyReplica(childID, g.replicaID, g.term, index, !g.rejoinCheck.MayPredateBoot(index))
 	}
 	g.metadata.LastChildId = childID
 	g.log.SetMetadata(encode(g.metadata))

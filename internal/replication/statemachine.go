@@ -29,6 +29,8 @@ type StateMachine interface {
 type EntryBuffer interface {
 	// IsDrained reports whether the replica has released all of its applied entries.
 	IsDrained() bool
+	// HasUnflushedWrites reports whether the log may hold a write that the replica has not seen published.
+	HasUnflushedWrites() bool
 	// MayApply is false while committed entries must wait. The state machine calls Group.Wake afterwards.
 	MayApply() bool
 	// GetBufferLimit returns the fewest bytes that can fill the node's empty buffer, or 0 if the entries
@@ -51,6 +53,7 @@ type StateLoader interface {
 type SmallState struct{}
 
 func (SmallState) IsDrained() bool                         { return false }
+func (SmallState) HasUnflushedWrites() bool                { return false }
 func (SmallState) GetLastChildID() uint64                  { return 0 }
 func (SmallState) NewChildInitializer() func(StateMachine) { return nil }
 func (SmallState) MayApply() bool                          { return true }

@@ -44,7 +44,7 @@ func (g *Group) GetStatus() GroupStatus {
 	for _, voter := range g.rejoinCheck.listAwaitedVoters() {
 		status.AwaitedNodeIDs = append(status.AwaitedNodeIDs, voter.NodeId)
 	}
-	if g.knownMembership.Index > g.membership.Index {
+	if CompareMemberships(g.knownMembership, g.membership) > 0 {
 		status.UnappliedMembership = g.knownMembership
 	}
 	for _, member := range g.membership.Members {

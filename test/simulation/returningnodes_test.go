@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 func TestNodesDeclaredLostKeepTheirUnflushedCommits(t *testing.T) {
@@ -27,7 +30,11 @@ func TestNodesDeclaredLostKeepTheirUnflushedCommits(t *testing.T) {
 // The lost nodes learn of the forced membership before they can read their revocation. A survivor of release 0.4.0
 // does not name them in it, and nodes that were only isolated have read their records before the recovery.
 func TestForcedMembershipDeletesNoReplicaOfLostNode(t *testing.T) {
-	for name, isRestarted := range map[string]bool{"restart beside release 0.4.0": true, "isolation": false} {
+	for name, edit := range map[string]func(forced *rpb.Membership){
+		"restart beside release 0.4.0":   func(forced *rpb.Membership) { forced.Term, forced.LostNodeIds = 0, nil },
+		"isolation beside release 0.5.0": func(forced *rpb.Membership) { forced.Term = 0 },
+		"isolation of unnamed nodes":     func(forced *rpb.Membership) { forced.LostNodeIds = nil },
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, nil, func(s *scenario) {
 				s.waitForInitialSplits()
@@ -43,8 +50,7 @@ func TestForcedMembershipDeletesNoReplicaOfLostNode(t *testing.T) {
 				s.sleep(4 * time.Second)
 				s.requireSuccess(s.recoverWithoutFollowers())
 				forced := s.a.getReplica(0).Membership().CloneVT()
-				if isRestarted {
-					forced.LostNodeIds = nil
+				if edit(forced); strings.HasPrefix(name, "restart") {
 					s.crashMachines(false, s.b, s.c)
 					s.sleep(10 * time.Second)
 				}

@@ -331,16 +331,18 @@ type Membership struct {
 	// The log index of the configuration change.
 	Index   uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	// The term of that entry, or 0 if it is unknown.
+	// The term of that entry, or 0 if it is unknown. Its high bits identify the history.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Both are 0 unless the configuration is joint: a quorum is then a majority of the voters without the one,
 	// together with a majority of the voters without the other.
 	IncomingReplicaId uint64 `protobuf:"fixed64,4,opt,name=incoming_replica_id,json=incomingReplicaId,proto3" json:"incoming_replica_id,omitempty"`
 	OutgoingReplicaId uint64 `protobuf:"fixed64,5,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
 	// The nodes that were declared lost when this or an earlier membership was forced.
-	LostNodeIds   []uint64 `protobuf:"fixed64,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostNodeIds []uint64 `protobuf:"fixed64,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The last entry of the survivor's log at each of those recoveries.
+	RecoveredLogEnds []*EntryPosition `protobuf:"bytes,7,rep,name=recovered_log_ends,json=recoveredLogEnds,proto3" json:"recovered_log_ends,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -415,6 +417,13 @@ func (x *Membership) GetLostNodeIds() []uint64 {
 	return nil
 }
 
+func (x *Membership) GetRecoveredLogEnds() []*EntryPosition {
+	if x != nil {
+		return x.RecoveredLogEnds
+	}
+	return nil
+}
+
 // ReplicaMetadata is the local, unreplicated state of a replica.
 type ReplicaMetadata struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -428,8 +437,12 @@ type ReplicaMetadata struct {
 	Exclusion   *ExclusionRecord `protobuf:"bytes,5,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	// The memberships of entries that were appended and may not be applied. The log may have lost these entries.
 	AppendedMemberships []*Membership `protobuf:"bytes,6,rep,name=appended_memberships,json=appendedMemberships,proto3" json:"appended_memberships,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A term of the history that creation_index belongs to, or 0.
+	CreationTerm uint64 `protobuf:"varint,7,opt,name=creation_term,json=creationTerm,proto3" json:"creation_term,omitempty"`
+	// The replica IDs of the learners that this replica may have promoted as the only voter since its last recovery.
+	AnnouncedVoterIds []uint64 `protobuf:"fixed64,8,rep,packed,name=announced_voter_ids,json=announcedVoterIds,proto3" json:"announced_voter_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -500,6 +513,20 @@ func (x *ReplicaMetadata) GetExclusion() *ExclusionRecord {
 func (x *ReplicaMetadata) GetAppendedMemberships() []*Membership {
 	if x != nil {
 		return x.AppendedMemberships
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetCreationTerm() uint64 {
+	if x != nil {
+		return x.CreationTerm
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetAnnouncedVoterIds() []uint64 {
+	if x != nil {
+		return x.AnnouncedVoterIds
 	}
 	return nil
 }
@@ -1094,10 +1121,11 @@ type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// 0 if the node has no replica of the group.
-	ReplicaId  uint64      `protobuf:"fixed64,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term       uint64      `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm   uint64      `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex  uint64      `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	ReplicaId uint64 `protobuf:"fixed64,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term      uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The newest one that the node knows, also if it has deleted its replica.
 	Membership *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Whether the replica could serve as leader.
 	IsReady bool `protobuf:"varint,7,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
@@ -1540,7 +1568,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xee\x01\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xbd\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
@@ -1548,7 +1576,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
 	"\x13incoming_replica_id\x18\x04 \x01(\x06R\x11incomingReplicaId\x12.\n" +
 	"\x13outgoing_replica_id\x18\x05 \x01(\x06R\x11outgoingReplicaId\x12\"\n" +
-	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xae\x02\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\x12M\n" +
+	"\x12recovered_log_ends\x18\a \x03(\v2\x1f.qcommit.internal.EntryPositionR\x10recoveredLogEnds\"\x83\x03\n" +
 	"\x0fReplicaMetadata\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12%\n" +
@@ -1557,7 +1586,9 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"splitIndex\x12\"\n" +
 	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\x12?\n" +
 	"\texclusion\x18\x05 \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\x12O\n" +
-	"\x14appended_memberships\x18\x06 \x03(\v2\x1c.qcommit.internal.MembershipR\x13appendedMemberships\"\x9e\x01\n" +
+	"\x14appended_memberships\x18\x06 \x03(\v2\x1c.qcommit.internal.MembershipR\x13appendedMemberships\x12#\n" +
+	"\rcreation_term\x18\a \x01(\x04R\fcreationTerm\x12.\n" +
+	"\x13announced_voter_ids\x18\b \x03(\x06R\x11announcedVoterIds\"\x9e\x01\n" +
 	"\x0fExclusionRecord\x12.\n" +
 	"\x13excluded_replica_id\x18\x01 \x01(\x06R\x11excludedReplicaId\x12,\n" +
 	"\x12partner_replica_id\x18\x02 \x01(\x06R\x10partnerReplicaId\x12\x0e\n" +
@@ -1711,27 +1742,28 @@ var file_qcommit_internal_replication_proto_goTypes = []any{
 var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	2,  // 0: qcommit.internal.PositionRecord.position:type_name -> qcommit.internal.Position
 	4,  // 1: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
-	7,  // 2: qcommit.internal.ReplicaMetadata.exclusion:type_name -> qcommit.internal.ExclusionRecord
-	5,  // 3: qcommit.internal.ReplicaMetadata.appended_memberships:type_name -> qcommit.internal.Membership
-	0,  // 4: qcommit.internal.ExclusionMessage.type:type_name -> qcommit.internal.ExclusionMessage.Type
-	5,  // 5: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
-	10, // 6: qcommit.internal.Checkpoint.unverified_quorum_starts:type_name -> qcommit.internal.EntryPosition
-	10, // 7: qcommit.internal.Checkpoint.splits:type_name -> qcommit.internal.EntryPosition
-	11, // 8: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	5,  // 9: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	2,  // 10: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position
-	7,  // 11: qcommit.internal.ReplicaReport.exclusion:type_name -> qcommit.internal.ExclusionRecord
-	4,  // 12: qcommit.internal.ReplicaReport.pending_voters:type_name -> qcommit.internal.Member
-	2,  // 13: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	12, // 14: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	13, // 15: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	14, // 16: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	8,  // 17: qcommit.internal.Frame.exclusion_messages:type_name -> qcommit.internal.ExclusionMessage
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 2: qcommit.internal.Membership.recovered_log_ends:type_name -> qcommit.internal.EntryPosition
+	7,  // 3: qcommit.internal.ReplicaMetadata.exclusion:type_name -> qcommit.internal.ExclusionRecord
+	5,  // 4: qcommit.internal.ReplicaMetadata.appended_memberships:type_name -> qcommit.internal.Membership
+	0,  // 5: qcommit.internal.ExclusionMessage.type:type_name -> qcommit.internal.ExclusionMessage.Type
+	5,  // 6: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
+	10, // 7: qcommit.internal.Checkpoint.unverified_quorum_starts:type_name -> qcommit.internal.EntryPosition
+	10, // 8: qcommit.internal.Checkpoint.splits:type_name -> qcommit.internal.EntryPosition
+	11, // 9: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	5,  // 10: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	2,  // 11: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position
+	7,  // 12: qcommit.internal.ReplicaReport.exclusion:type_name -> qcommit.internal.ExclusionRecord
+	4,  // 13: qcommit.internal.ReplicaReport.pending_voters:type_name -> qcommit.internal.Member
+	2,  // 14: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	12, // 15: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	13, // 16: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	14, // 17: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	8,  // 18: qcommit.internal.Frame.exclusion_messages:type_name -> qcommit.internal.ExclusionMessage
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }

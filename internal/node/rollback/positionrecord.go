@@ -1,7 +1,6 @@
 package rollback
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -9,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/objstore"
 )
 
 // A position record is an encoded rpb.PositionRecord followed by its little-endian XXH64.
@@ -22,11 +20,6 @@ const (
 
 // GetPositionRecordKey returns the key of the object in which a node records how far its WAL has advanced.
 func GetPositionRecordKey(nodeID uint64) string { return fmt.Sprintf("witness/%016x", nodeID) }
-
-// RevokeNode makes a node retire when it next reads its position record.
-func RevokeNode(ctx context.Context, store objstore.Store, nodeID uint64) error {
-	return store.Put(ctx, GetPositionRecordKey(nodeID), encodePositionRecord(&rpb.Position{Sequence: revokedSequence}))
-}
 
 func encodePositionRecord(position *rpb.Position) []byte {
 	// A message of integers always encodes.

@@ -11,7 +11,7 @@ import (
 )
 
 // Tombstones implements replication.Tombstones. A tombstone has one key and one content, and is never deleted, so a
-// late PUT cannot revive an exclusion. Only its existence counts.
+// late PUT cannot revive what it revokes. Only its existence counts.
 type Tombstones struct {
 	ctx     context.Context
 	runtime sched.Runtime
@@ -24,25 +24,33 @@ func NewTombstones(ctx context.Context, runtime sched.Runtime, tasks *sched.Grou
 	return &Tombstones{ctx, runtime, tasks, store}
 }
 
-func getTombstoneKey(exclusionID uint64) string { return fmt.Sprintf("revoked/%016x", exclusionID) }
+func getTombstoneKey(id uint64) string { return fmt.Sprintf("revoked/%016x", id) }
+
+func hasTombstone(ctx context.Context, store objstore.Store, id uint64) (bool, error) {
+	_, err := store.Get(ctx, getTombstoneKey(id), 0, objstore.WholeObject)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func writeTombstone(ctx context.Context, store objstore.Store, id uint64) error {
+	return store.Put(ctx, getTombstoneKey(id), []byte{formatVersion})
+}
 
 // ReadTombstone implements replication.Tombstones.
-func (t *Tombstones) ReadTombstone(exclusionID uint64, onResult func(exists bool, err error)) {
+func (t *Tombstones) ReadTombstone(id uint64, onResult func(exists bool, err error)) {
 	t.tasks.Go(func() error {
-		_, err := t.store.Get(t.ctx, getTombstoneKey(exclusionID), 0, objstore.WholeObject)
-		if errors.Is(err, objstore.ErrNotFound) {
-			onResult(false, nil)
-		} else {
-			onResult(true, t.delayFailure(err))
-		}
+		exists, err := hasTombstone(t.ctx, t.store, id)
+		onResult(exists, t.delayFailure(err))
 		return nil
 	})
 }
 
 // WriteTombstone implements replication.Tombstones.
-func (t *Tombstones) WriteTombstone(exclusionID uint64, onResult func(err error)) {
+func (t *Tombstones) WriteTombstone(id uint64, onResult func(err error)) {
 	t.tasks.Go(func() error {
-		onResult(t.delayFailure(t.store.Put(t.ctx, getTombstoneKey(exclusionID), []byte{formatVersion})))
+		onResult(t.delayFailure(writeTombstone(t.ctx, t.store, id)))
 		return nil
 	})
 }

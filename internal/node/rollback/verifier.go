@@ -4,6 +4,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,11 +146,31 @@ func (v *Verifier) writeRecord(ctx context.Context) error {
 	return v.options.Store.Put(ctx, GetPositionRecordKey(v.options.GetNodeID()), encodePositionRecord(v.getPosition()))
 }
 
-// verifyRecord precedes every write, so that no write replaces a revocation. Of two processes with copies of one
-// data directory it ends the later one, whose disk has an outdated position of the other's boot.
+var errDeclaredLost = fmt.Errorf("%w: a recovery has declared the node lost", replication.ErrRevoked)
+
+// readRecord returns the position record, or errDeclaredLost. It reads the revocation concurrently.
+func (v *Verifier) readRecord(ctx context.Context) (data []byte, err error) {
+	store, nodeID := v.options.Store, v.options.GetNodeID()
+	var isRevoked bool
+	tasks := sched.NewGroup(v.options.Runtime, 0)
+	tasks.Go(func() (err error) {
+		isRevoked, err = IsNodeRevoked(ctx, store, nodeID)
+		return err
+	})
+	data, err = store.Get(ctx, GetPositionRecordKey(nodeID), 0, objstore.WholeObject)
+	revocationErr := tasks.Wait()
+	// A damaged record has no position.
+	if position, _ := DecodePositionRecord(data); isRevoked || position.GetSequence() == revokedSequence {
+		return nil, errDeclaredLost
+	}
+	return data, cmp.Or(revocationErr, err)
+}
+
+// verifyRecord precedes every write. Of two processes with copies of one data directory it ends the later one, whose
+// disk has an outdated position of the other's boot.
 func (v *Verifier) verifyRecord(ctx context.Context) error {
 	options, key := &v.options, GetPositionRecordKey(v.options.GetNodeID())
-	data, err := options.Store.Get(ctx, key, 0, objstore.WholeObject)
+	data, err := v.readRecord(ctx)
 	if errors.Is(err, objstore.ErrNotFound) {
 		v.isVerified.Store(true)
 		return nil
@@ -163,8 +184,6 @@ func (v *Verifier) verifyRecord(ctx context.Context) error {
 		// Without a verified record, a rejoin check has needed the reports of all voters. The write repairs it.
 	case err != nil:
 		return fmt.Errorf("object %s: %w; it is rewritten once all voters have reported, or it is deleted", key, err)
-	case position.GetSequence() == revokedSequence:
-		return fmt.Errorf("%w: a recovery has declared the node lost", replication.ErrRevoked)
 	case v.isVerified.Load() && position.GetBootId() != 0 && !options.Log.ContainsPosition(position.BootId, 0):
 		options.Logger.Error("another process has started with a copy of this data directory; stop it", "key", key)
 		v.hasForeignRecord.Store(true)
@@ -187,17 +206,12 @@ func (v *Verifier) WriteFinalRecord(ctx context.Context) error {
 	return v.writeRecord(ctx)
 }
 
-// MayBeDeclaredLost is false if the position record shows that no recovery has named the node, which was then replaced
-// with all its commits. It may be called after Run.
+// MayBeDeclaredLost is false if the store shows that no recovery has named the node. It may be called after Run.
 func (v *Verifier) MayBeDeclaredLost() bool {
-	return sched.RunWithTimeout(context.Background(), v.options.Runtime, timeouts.UnverifiedStart,
+	err := sched.RunWithTimeout(context.Background(), v.options.Runtime, timeouts.UnverifiedStart,
 		func(ctx context.Context) error {
-			data, err := v.options.Store.Get(ctx, GetPositionRecordKey(v.options.GetNodeID()), 0, objstore.WholeObject)
-			if errors.Is(err, objstore.ErrNotFound) {
-				return nil
-			} else if position, _ := DecodePositionRecord(data); position.GetSequence() == revokedSequence {
-				return replication.ErrRevoked
-			}
+			_, err := v.readRecord(ctx)
 			return err
-		}) != nil
+		})
+	return err != nil && !errors.Is(err, objstore.ErrNotFound)
 }

@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+)
+
+// A history is a period in which Raft orders the log of a group. A recovery starts a new one from the survivor's log,
+// so it reuses the indexes of the entries that only other nodes hold. The high bits of each term identify the history:
+// they are the generation of its recovery, or 0. See journal/histories.md.
+const historyShift = 32
+
+// GetHistoryID returns the history that term belongs to. That of a later recovery is higher.
+func GetHistoryID(term uint64) uint64 { return term >> historyShift }
+
+// CompareMemberships orders two memberships of one group, either of which may be nil, by history and then by index.
+// The history of a membership without a term or an index is unknown.
+func CompareMemberships(first, second *rpb.Membership) int {
+	indexOrder := cmp.Compare(first.GetIndex(), second.GetIndex())
+	if min(first.GetTerm(), first.GetIndex(), second.GetTerm(), second.GetIndex()) == 0 {
+		return indexOrder
+	}
+	return cmp.Or(cmp.Compare(GetHistoryID(first.Term), GetHistoryID(second.Term)), indexOrder)
+}
+
+// ContinuesLog reports whether the history of the committed membership has all committed entries of log, which is that
+// of the same group or of an ancestor. Otherwise log may be their last copy, and must stay unless they are flushed.
+func ContinuesLog(groupID uint64, membership *rpb.Membership, log *logstore.Group) bool {
+	lastIndex, _ := log.LastIndex()    // It returns no error.
+	lastTerm, _ := log.Term(lastIndex) // The log has that index.
+	if lastIndex == 0 || membership.GetTerm() == 0 {
+		return true
+	}
+	if GetHistoryID(lastTerm) == GetHistoryID(membership.Term) {
+		return groupID != log.ID() || !contradictsCommittedEntries(membership, log)
+	}
+	end := logEnd{lastTerm, lastIndex}.toRejoinLogEnd()
+	return slices.ContainsFunc(membership.RecoveredLogEnds, func(survivor *rpb.EntryPosition) bool {
+		return GetHistoryID(survivor.Term) == GetHistoryID(lastTerm) &&
+			!logEnd{survivor.Term, survivor.Index}.toRejoinLogEnd().IsOlderThan(end)
+	})
+}
+
+// contradictsCommittedEntries is true only if old disks have committed membership.
+func contradictsCommittedEntries(membership *rpb.Membership, log *logstore.Group) bool {
+	commitTerm, commitIndex := log.GetLastCommitted()
+	return membership.Index != 0 && membership.Index <= commitIndex && membership.Term > commitTerm ||
+		membership.Index > commitIndex && membership.Term < commitTerm
+}
+
+// inheritRecoveries copies what the earlier recoveries have recorded from previous to next. A replay can split after
+// a recovery has forced the parent, and that recovery says nothing about the child's log.
+func inheritRecoveries(next, previous *rpb.Membership) *rpb.Membership {
+	next.LostNodeIds = previous.LostNodeIds
+	next.RecoveredLogEnds = slices.DeleteFunc(slices.Clone(previous.RecoveredLogEnds),
+		func(end *rpb.EntryPosition) bool { return end.Index >= next.Index })
+	return next
+}

@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/disk"
+)
+
+// flushAndSettle returns once the maintenance has published its last manifest.
+func (s *scenario) flushAndSettle() {
+	s.waitForInitialSplits()
+	s.commitToAllSessions()
+	s.requireFlush()
+	s.sleep(2 * time.Minute)
+}
+
+// damageMarker flips a bit of each copy of value in the WAL.
+func (m *machine) damageMarker(value marker) {
+	for _, name := range slices.DeleteFunc(m.disk.ListFiles(), func(name string) bool { return !isLogFile(name) }) {
+		data, err := disk.ReadFile(m.disk, name)
+		if offset := bytes.Index(data, appendMarker(nil, value)); err == nil && offset >= 0 {
+			err = m.disk.FlipBit(name, 8*uint64(offset))
+		}
+		if err != nil {
+			m.sim.fail("damage %s on %s: %w", name, m.address, err)
+		}
+	}
+}
+
+func TestRecoverFromBucketKeepsDamagedLogsWithUnflushedCommits(t *testing.T) {
+	runScenario(t, useExclusions, func(s *scenario) {
+		s.flushAndSettle()
+		damaged, intact := s.commitUnrecordedMarker(), s.commitUnrecordedMarker()
+		var releases []func()
+		for _, m := range s.machines {
+			releases = append(releases, m.holdDown(false))
+		}
+		for index, m := range s.machines {
+			m.mayRetire = true
+			m.damageMarker(damaged)
+			releases[index]()
+		}
+		s.sleep(10 * time.Second)
+		s.recoverFromBucket()
+		s.requireAbandonedCopies(intact, replicaCount)
+	})
+}
+
+// B's copy is older than its position record, but newer than the log of the survivor A.
+func TestOldDiskKeepsCommitThatSurvivorLacks(t *testing.T) {
+	runScenario(t, useExclusions, func(s *scenario) {
+		s.flushAndSettle()
+		releaseA := s.a.holdDown(false)
+		value := s.commitUnrecordedMarker()
+		saved := snapshots{}.takeSnapshots(s.b)
+		s.b.holdDown(false)()
+		s.sleep(5 * time.Second)
+		s.b.mayRetire = true
+		s.c.replaceDisk(s.newDisk())
+		s.b.replaceDisk(saved[s.b])
+		releaseA()
+		s.sleep(10 * time.Second)
+		s.requireSuccess(s.recoverWithoutFollowers())
+		s.requireAbandonedCopies(value, 1)
+	})
+}
+
+// B and C cannot reach A, so only the bucket keeps them from forming a second quorum.
+func TestLatePutOfPositionRecordDoesNotUndoRevocation(t *testing.T) {
+	runScenario(t, useExclusions, func(s *scenario) {
+		s.flushAndSettle()
+		releaseA := s.a.holdDown(false)
+		value := s.commitUnrecordedMarker()
+		releaseB, releaseC := s.b.holdDown(false), s.c.holdDown(false)
+		records := map[string]string{}
+		for _, key := range []string{s.b.getPositionRecordKey(), s.c.getPositionRecordKey()} {
+			data, err := s.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
+			s.requireSuccess(err)
+			records[key] = string(data)
+		}
+		releaseA()
+		s.sleep(4 * time.Second)
+		s.requireSuccess(s.recoverWithoutFollowers())
+		s.putObjects(records)
+		reconnectA := s.isolateMachine(s.a)
+		s.b.mayRetire, s.c.mayRetire = true, true
+		releaseB()
+		releaseC()
+		s.sleep(10 * time.Second)
+		if count := s.countAbandonedCopies(value); count != 2 {
+			s.fail("%d revoked nodes have quarantined their logs, expected 2", count)
+		}
+		reconnectA()
+		s.requireAbandonedCopies(value, 2)
+	})
+}
