@@ -39,4 +39,4 @@ at each election, and a TTL of 30 days would never end in a cluster that is upgr
 - A memtable that is spilled during a store outage is not scanned, so its sessions expire after their flush.
 - After a forward jump of all clocks or a restore, a run's queue can fill with candidates that have no proof yet. Sessions behind them in the same run wait too. Other runs and memtables do not.
 - `--allow-missing-data` drops the TTL of an uncertain session, because the lost head may have removed it.
-- A restored cluster applies the flushed TTL, one TTL after its start. The simulation found this as a difference to the old cluster's extraction, which is expected: the restore has lost the later commits.
+- A restored cluster applies the flushed TTL [a day after its start](bug-restore-applies-removed-ttl.md), or one TTL if that is longer.

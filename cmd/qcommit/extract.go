@@ -2,17 +2,16 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/internal/api/unflushed"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/node/identity"
@@ -31,27 +30,22 @@ func init() { commandConstructors = append(commandConstructors, newExtractComman
 // extractionCacheSize is divided among the logs of an extraction.
 const extractionCacheSize = 768 << 20
 
-// quarantinedLogName matches the directory of a log that a node has given up. It can be older than the bucket.
-var quarantinedLogName = regexp.MustCompile(`-wal-[0-9a-f]{16}`)
-
 // extraction is one run of the command.
 type extraction struct {
 	allowsSingleReplica bool
+	omitsStore          bool
 	selection           extract.Selection
 	storeFlags
 	outageFlags
 
-	// store is nil without --store.
-	store objstore.Store
-	// withholdsRemovals is true if only the bucket could show that a removal is unflushed.
-	withholdsRemovals    bool
-	skippedSessionCount  int
-	skippedMetadataCount int
-	output               *exporter.StreamOutput
-	errorOutput          io.Writer
+	// store is nil with --without-store.
+	store               objstore.Store
+	skippedSessionCount int
+	output              *exporter.StreamOutput
+	errorOutput         io.Writer
 	// closers run in reverse order at the end.
-	closers                                 []func() error
-	sessionCount, commitCount, removalCount int
+	closers                 []func() error
+	sessionCount, stepCount int
 }
 
 func newExtractCommand() *cobra.Command {
@@ -59,22 +53,21 @@ func newExtractCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "extract DIRECTORY...",
 		Short: "Print the unflushed commits on the disks of stopped nodes, for import",
-		Long: `Print the unflushed commits of a fenced or stopped cluster in the format of "qcommit export".
+		Long: `Print the unflushed commits and removals of a fenced or stopped cluster, for "qcommit import".
 
 Each DIRECTORY is a node's data directory or a WAL directory, or a copy of one. A partition needs two of
-its three replicas, because one alone can be outdated. "qcommit import" removes nothing, so each session
-with an unflushed delete, trim, truncation or replacement of metadata is listed on standard error, as a JSON
-line with the range of flushed messages that remain.
+its three replicas, because one alone can be outdated.
 
-With --store, a session is skipped if repeating its changes would undo later ones in the bucket. So is each
-session that the bucket lacks or has recreated, because it may be erased, unless a flag includes it. The removals
-in a log that a node has quarantined (*-wal-*) are listed only with --store.`,
+Each line is one request, which the import makes conditional on the state in --store that it follows. A session
+is skipped if the bucket has another state. So is each session that the bucket lacks, because it may be erased,
+unless a flag includes it.`,
 		Example: "  qcommit extract --store s3://bucket/prefix --include-new-sessions old/node-0 old/node-1" +
 			" > unflushed.jsonl\n  qcommit import --continue-sessions unflushed.jsonl",
 		Args: withUsageHint(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
-			if e.storeURL == "" && (e.selection.IncludesNewSessions || len(e.selection.SessionIDs) > 0) {
-				return errors.New("--include-new-sessions and --include-session require --store")
+			if e.storeURL == "" && !e.omitsStore {
+				return errors.New("--store is required, because only the bucket shows the state that the changes " +
+					"follow; --without-store prints them for reading, and for import --prefix")
 			}
 			if e.storeURL != "" {
 				if e.store, err = e.openRetryingStore(command, "store", e.storeURL); err != nil {
@@ -95,8 +88,11 @@ in a log that a node has quarantined (*-wal-*) are listed only with --store.`,
 	command.Flags().BoolVar(&e.selection.IncludesNewSessions, "include-new-sessions", false,
 		"also extract the sessions that the logs create; pass it if no client has removed anything since the logs end")
 	command.Flags().StringArrayVar(&e.selection.SessionIDs, "include-session", nil,
-		"also extract the session with this `ID`, although a client may have removed it (repeatable)")
+		"also extract the session with this `ID`, although a client may have changed or removed it (repeatable)")
+	command.Flags().BoolVar(&e.omitsStore, "without-store", false,
+		"read no bucket; the output can include sessions that were deleted after the logs end")
 	e.storeFlags.register(command)
+	command.MarkFlagsMutuallyExclusive("store", "without-store")
 	e.outageFlags.register(command)
 	return command
 }
@@ -161,13 +157,6 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 			fmt.Fprintf(e.errorOutput, "%s has lost %d records, and does not count as a replica\n",
 				path, log.LostRecordCount)
 		}
-		absolutePath, err := filepath.Abs(path)
-		if err != nil {
-			return err
-		}
-		if e.store == nil && quarantinedLogName.MatchString(filepath.Base(absolutePath)) {
-			e.withholdsRemovals = true
-		}
 		logs = append(logs, log)
 	}
 	ranges, err := extract.FindStoredRanges(logs, func(manifest *format.Manifest) (bool, error) {
@@ -203,22 +192,14 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 			return err
 		}
 	}
-	fmt.Fprintf(e.errorOutput, "extracted %d commits; %d of %d changed sessions have removals\n",
-		e.commitCount, e.removalCount, e.sessionCount)
+	fmt.Fprintf(e.errorOutput, "extracted %d changes of %d sessions\n", e.stepCount, e.sessionCount)
 	if skippedCount > 0 {
 		err = fmt.Errorf("%d hash ranges were skipped; add more directories, or pass --allow-single-replica",
 			skippedCount)
 	}
 	if e.skippedSessionCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d sessions were skipped; --include-new-sessions and --include-session "+
-			"select those that the bucket lacks or has recreated", e.skippedSessionCount))
-	}
-	if e.skippedMetadataCount > 0 {
-		err = errors.Join(err, fmt.Errorf("the metadata of %d sessions was skipped", e.skippedMetadataCount))
-	}
-	if e.withholdsRemovals && e.removalCount > 0 {
-		err = errors.Join(err, errors.New("the removals were not listed, because a log that was quarantined can be "+
-			"older than the bucket; repeat the command with --store before any import"))
+			"select those that the bucket lacks or has changed", e.skippedSessionCount))
 	}
 	return err
 }
@@ -245,10 +226,13 @@ func (e *extraction) checkLineage(ctx context.Context, log *logstore.ReadOnlySto
 		"check the bucket and the prefix", clusterID, records.GetOriginID())
 }
 
-// skipConflicts returns the sessions whose changes undo nothing in the bucket.
-func (e *extraction) skipConflicts(
+// readStoredHeads returns nil with --without-store.
+func (e *extraction) readStoredHeads(
 	ctx context.Context, hashRange keyspace.Range, sessions []*extract.Session,
-) ([]*extract.Session, error) {
+) (map[string]bucket.StoredHead, error) {
+	if e.store == nil {
+		return nil, nil
+	}
 	sessionIDs := make([]string, len(sessions))
 	for index, session := range sessions {
 		sessionIDs[index] = session.ID
@@ -257,60 +241,43 @@ func (e *extraction) skipConflicts(
 	if err != nil {
 		return nil, fmt.Errorf("compare the hashes %v with --store: %w", hashRange, err)
 	}
-	return slices.DeleteFunc(sessions, func(session *extract.Session) bool {
-		conflict := e.selection.DescribeSkip(session, heads[session.ID].Head, heads[session.ID].Manifest)
-		if conflict != "" {
-			e.skippedSessionCount++
-			fmt.Fprintf(e.errorOutput, "skipped session %q: %s\n", session.ID, conflict)
-		} else if stored := heads[session.ID].Head; session.OmitOutdatedMetadata(stored) {
-			e.skippedMetadataCount++
-			fmt.Fprintf(e.errorOutput, "skipped the metadata of session %q: the bucket has version %d, which the logs "+
-				"lack, and which may have removed it\n", session.ID, stored.Version)
-		}
-		return conflict != ""
-	}), nil
+	return heads, nil
 }
 
 func (e *extraction) extractRange(ctx context.Context, stored extract.StoredRange) error {
 	sessions, err := stored.ExtractSessions()
-	if err == nil && e.store != nil {
-		sessions, err = e.skipConflicts(ctx, stored.Range, sessions)
+	if err != nil {
+		return err
 	}
+	heads, err := e.readStoredHeads(ctx, stored.Range, sessions)
 	if err != nil {
 		return err
 	}
 	for _, session := range sessions {
-		e.sessionCount++
-		err := session.ReadCommits(func(commit format.Commit) error {
-			e.commitCount++
-			return exporter.WriteCommit(e.output, session.ID, session.Head.FirstIndex, commit)
-		})
-		if errors.Is(err, logstore.ErrCorrupt) {
-			e.skippedSessionCount++
-			_, err = fmt.Fprintf(e.errorOutput, "skipped the rest of session %q: %v\n", session.ID, err)
+		change, conflict := e.selection.PlanChangeWithoutStore(session), ""
+		if e.store != nil {
+			change, conflict = e.selection.PlanChange(session, heads[session.ID].Head, heads[session.ID].Manifest)
 		}
-		if err = errors.Join(err, e.reportRemoval(session), ctx.Err()); err != nil {
+		if conflict != "" {
+			e.skippedSessionCount++
+			fmt.Fprintf(e.errorOutput, "skipped session %q: %s\n", session.ID, conflict)
+		} else if err := errors.Join(e.writeChange(session.ID, change), ctx.Err()); err != nil {
 			return fmt.Errorf("session %q: %w", session.ID, err)
 		}
 	}
 	return nil
 }
 
-func (e *extraction) reportRemoval(session *extract.Session) error {
-	if !session.HasRemoval {
-		return nil
-	}
-	e.removalCount++
-	if e.withholdsRemovals {
-		return nil
-	}
-	removal := map[string]any{"session_id": session.ID, "is_deleted": session.Head.IsDeleted}
-	if !session.Head.IsDeleted {
-		removal["truncate_from"] = session.KeptEndIndex
-		removal["trim_before"] = min(session.Head.FirstIndex, session.KeptEndIndex)
-		if session.HasMetadataRemoval {
-			removal["clear_metadata"] = true
+func (e *extraction) writeChange(sessionID string, change extract.Change) error {
+	err := change.ReadSteps(func(commit format.Commit, step unflushed.Step) error {
+		if e.stepCount++; step.Number == 0 {
+			e.sessionCount++
 		}
+		return exporter.WriteStep(e.output, sessionID, commit, step)
+	})
+	if errors.Is(err, logstore.ErrCorrupt) {
+		e.skippedSessionCount++
+		_, err = fmt.Fprintf(e.errorOutput, "skipped the rest of session %q: %v\n", sessionID, err)
 	}
-	return json.NewEncoder(e.errorOutput).Encode(removal)
+	return err
 }

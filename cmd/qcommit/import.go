@@ -66,7 +66,7 @@ Repeating an import resumes it: stored messages are compared with the input, and
 	flagSet.BoolVar(&options.SkipsDamaged, "skip-damaged", false,
 		"continue after invalid records and a truncated end; the exit status is still 1")
 	flagSet.BoolVar(&options.ContinuesSessions, "continue-sessions", false,
-		"for the output of extract: append to sessions that have no message in common with the input")
+		"apply the output of extract, which can also remove messages and sessions")
 	registerTrimmedFlag(command, &options.AllowsTrimmed)
 	registerMergeFlag(command, &options.MergesCommits)
 	flagSet.BoolVar(&flags.isDryRun, "dry-run", false, "print the sessions that would change, and store nothing")
@@ -111,6 +111,9 @@ func describeImport(progress *importer.Progress, sourceCount int) string {
 	text := fmt.Sprintf("%d of %d files, %.1f MB read: %d messages imported, %d already stored, %d sessions created",
 		progress.FileCount.Load(), sourceCount, float64(progress.ReadBytes.Load())/1e6,
 		progress.ImportedMessageCount.Load(), progress.ExistingMessageCount.Load(), progress.CreatedSessionCount.Load())
+	if count := progress.DeletedSessionCount.Load(); count > 0 {
+		text += fmt.Sprintf(", %d sessions deleted", count)
+	}
 	if count := progress.TrimmedMessageCount.Load(); count > 0 {
 		text += fmt.Sprintf(", %d messages not stored because their sessions are trimmed", count)
 	}
@@ -160,6 +163,7 @@ func (f *importFlags) printSummary(command *cobra.Command, sourceCount int, plan
 		"existing_message_count": progress.ExistingMessageCount.Load(),
 		"trimmed_message_count":  progress.TrimmedMessageCount.Load(),
 		"created_session_count":  progress.CreatedSessionCount.Load(),
+		"deleted_session_count":  progress.DeletedSessionCount.Load(),
 		"skipped_file_count":     progress.SkippedFileCount.Load(),
 		"skipped_record_count":   progress.SkippedRecordCount.Load(),
 	}
@@ -169,6 +173,12 @@ func (f *importFlags) printSummary(command *cobra.Command, sourceCount int, plan
 	result["dry_run"], result["sessions"] = true, planned
 	var table strings.Builder
 	for _, session := range planned {
+		if session.IsDeleted {
+			fmt.Fprintf(&table, "%q\tdeleted\n", session.SessionID)
+			if session.MessageCount == 0 {
+				continue
+			}
+		}
 		fmt.Fprintf(&table, "%q\t%d messages\t%#q\n", session.SessionID, session.MessageCount, session.Preview)
 	}
 	return f.printResult(command, result, "%sdry run, nothing was stored: %s",

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -38,18 +39,53 @@ func TestExtractListsNoRemovalThatUndoesFlushedCommits(t *testing.T) {
 	requireNoError(t, f.WaitUntilReady(f.ctx))
 	f.commitMessages("outdated", "later")
 	f.flushAll()
-	for _, test := range []struct{ flags, expected []string }{
-		{nil, []string{"repeat the command with --store"}},
-		{[]string{"--store", f.StoreURL}, []string{`skipped session "outdated"`, `"session_id":"deleted"}`}},
-	} {
-		output, err := exec.CommandContext(f.ctx, executable, append(arguments, test.flags...)...).CombinedOutput()
-		if err == nil || strings.Contains(string(output), "truncate_from") {
-			t.Fatalf("extract %v = %s, %v; expected an error and no truncation", test.flags, output, err)
-		}
-		for _, text := range test.expected {
-			requireSubstring(t, string(output), text)
-		}
+	_, err := f.RunCommand(f.ctx, arguments...)
+	requireErrorText(t, err, "--store is required")
+	output, err := f.RunCommand(f.ctx, append(arguments, "--store", f.StoreURL)...)
+	requireErrorText(t, err, `skipped session "outdated"`)
+	if len(output) > 0 {
+		t.Fatalf("extract printed %s; expected no change that the bucket has", output)
 	}
+	// Without the bucket, the lines have no base, and the import applies none.
+	requireErrorText(t, f.importExtraction(f.runCommand(append(arguments, "--without-store")...)), "has not found the state")
+	f.requireMessages("outdated", "question", "later")
+}
+
+func (f *fixture) importExtraction(lines []byte) error {
+	path := filepath.Join(f.t.TempDir(), "unflushed.jsonl")
+	requireNoError(f.t, os.WriteFile(path, lines, 0o600))
+	_, err := f.RunCommand(f.ctx, "import", "--endpoints="+f.GetEndpoints()[0], "--continue-sessions", path)
+	return err
+}
+
+func TestImportOfExtractionKeepsLaterWritesAndReopensRecreatedSession(t *testing.T) {
+	old := startFixture(t, "--flush-interval=1h")
+	old.commitMessages("continued", "a", "b")
+	old.commitMessages("deleted", "a")
+	old.commitRequest(&client.CommitRequest{SessionId: "recreated", Messages: convertMessages("a"), Close: true})
+	old.commitRequest(&client.CommitRequest{SessionId: "permanent", TtlMs: new(uint64(3_600_000))})
+	old.flushAll()
+	old.Store.Pause() // No flush releases the commits.
+	old.commitRequest(&client.CommitRequest{SessionId: "continued", TruncateFrom: new(uint64(1))})
+	old.commitMessages("deleted", "b")
+	old.deleteSession("recreated")
+	old.commitMessages("recreated", "b")
+	old.commitMessages("permanent", "a")
+	old.KillNodes()
+	old.Store.Resume()
+	f := startCluster(t, devcluster.Options{StoreURL: old.StoreURL, InitArguments: []string{"--restore", "--force"}})
+	lines := old.runCommand("extract", "--store", old.StoreURL, old.Nodes[0].DataDirectory, old.Nodes[1].DataDirectory)
+	f.commitMessages("continued", "later")
+	f.deleteSession("deleted")
+	f.commitRequest(&client.CommitRequest{SessionId: "permanent", TtlMs: new(uint64(0))})
+	for range 2 {
+		requireErrorText(t, f.importExtraction(lines), "3 files or sessions are incomplete")
+		f.requireMessages("continued", "a", "b", "later")
+		f.requireMissing("deleted")
+		f.requireMessages("permanent")
+		f.requireMessages("recreated", "b")
+	}
+	f.commitMessages("recreated", "c")
 }
 
 // startFixtureWithUnflushedMetadata stops the nodes, and returns the arguments that extract copies of their logs.
@@ -122,7 +158,7 @@ func TestExtractOmitsClearedMetadataAndRefusesUnrelatedStore(t *testing.T) {
 	if err == nil || strings.Contains(string(output), "secret") {
 		t.Fatalf("extract = %s, %v; expected an error and no metadata", output, err)
 	}
-	requireSubstring(t, string(output), `skipped the metadata of session "cleared"`)
+	requireSubstring(t, string(output), `skipped session "cleared": its changes appear to be flushed`)
 
 	unrelatedURL := strings.Replace(f.StoreURL, "?", "/unrelated?", 1)
 	unrelated, err := objstore.Open(f.ctx, unrelatedURL, objstore.Options{})

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -124,30 +123,16 @@ func TestExtractSavesUnflushedMetadata(t *testing.T) {
 		old.commitMetadata(sessionID, "1", "a")
 	}
 	old.flushAll()
-	flushedPath, unflushedPath := filepath.Join(t.TempDir(), "a.jsonl"), filepath.Join(t.TempDir(), "b.jsonl")
-	requireNoError(t, os.WriteFile(flushedPath, old.runCommand("export", "--store", old.StoreURL), 0o600))
-	old.Store.Kill()
+	old.Store.Pause() // No flush releases the commits.
 	old.commitMetadata("cleared", "")
 	old.commitMessages("continued", "b")
 	old.commitMetadata("renamed", "2")
 	old.commitMetadata("titled", "3", "b")
 	old.KillNodes()
-	var removals strings.Builder
-	command := exec.CommandContext(old.ctx, executable, "extract",
-		old.Nodes[0].DataDirectory, old.Nodes[1].DataDirectory)
-	command.Stderr = &removals
-	lines, err := command.Output()
-	requireNoError(t, err, os.WriteFile(unflushedPath, lines, 0o600))
-
-	f := startCluster(t, devcluster.Options{})
-	endpoints := "--endpoints=" + f.GetEndpoints()[0]
-	f.runCommand("import", endpoints, flushedPath)
-	for _, sessionID := range []string{"cleared", "renamed"} {
-		requireSubstring(t, removals.String(),
-			fmt.Sprintf(`{"clear_metadata":true,"is_deleted":false,"session_id":%q`, sessionID))
-		f.runCommand("commit", endpoints, sessionID, "--empty", "--clear-metadata")
-	}
-	f.runCommand("import", endpoints, unflushedPath, "--continue-sessions")
+	old.Store.Resume()
+	lines := old.runCommand("extract", "--store", old.StoreURL, old.Nodes[0].DataDirectory, old.Nodes[1].DataDirectory)
+	f := startCluster(t, devcluster.Options{StoreURL: old.StoreURL, InitArguments: []string{"--restore", "--force"}})
+	requireNoError(t, f.importExtraction(lines))
 	f.requireMetadata("", map[string]string{"cleared": "", "continued": "1", "renamed": "2", "titled": "3"})
 }
 

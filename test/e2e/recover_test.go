@@ -177,7 +177,7 @@ func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
 	paths = slices.DeleteFunc(paths, func(path string) bool {
 		return strings.HasPrefix(filepath.Base(path), "flushed-")
 	})
-	output, err := f.RunCommand(f.ctx, append([]string{"extract"}, paths...)...)
+	output, err := f.RunCommand(f.ctx, append([]string{"extract", "--without-store"}, paths...)...)
 	if err != nil || !strings.Contains(string(output), "during the outage") {
 		t.Fatalf("extract = %s, %v; expected the commit of the outage", output, err)
 	}

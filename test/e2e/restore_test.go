@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -115,7 +114,7 @@ func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
 	old.requireInitRefusal(old.StoreURL, "is running on this store", "--restore")
 	old.commitMessages("continued", "d")
 	first, second := old.Nodes[0].DataDirectory, old.Nodes[1].DataDirectory
-	_, err := old.RunCommand(old.ctx, "extract", first, second)
+	_, err := old.RunCommand(old.ctx, "extract", "--store", old.StoreURL, first, second)
 	requireErrorText(t, err, "another process is using the data directory")
 
 	arguments := []string{"--restore", "--force"}
@@ -123,32 +122,17 @@ func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
 	for _, node := range old.Nodes {
 		old.requireExit(node, "qcommit extract")
 	}
-	_, err = old.RunCommand(old.ctx, "extract", first)
+	_, err = old.RunCommand(old.ctx, "extract", "--store", old.StoreURL, first)
 	requireErrorText(t, err, "1 of 3 replicas")
 	duplicate := t.TempDir()
 	requireNoError(t, os.CopyFS(duplicate, os.DirFS(filepath.Join(first, "wal"))))
-	_, err = old.RunCommand(old.ctx, "extract", first, duplicate)
+	_, err = old.RunCommand(old.ctx, "extract", "--store", old.StoreURL, first, duplicate)
 	requireErrorText(t, err, "copies of one node's disk")
-	_, err = old.RunCommand(old.ctx, "extract", t.TempDir())
+	_, err = old.RunCommand(old.ctx, "extract", "--store", old.StoreURL, t.TempDir())
 	requireErrorText(t, err, "expected a data directory")
-	renamed, path := filepath.Join(second, "retired-wal-1"), filepath.Join(t.TempDir(), "unflushed.jsonl")
+	renamed := filepath.Join(second, "retired-wal-1")
 	requireNoError(t, os.Rename(filepath.Join(second, "wal"), renamed))
-	var removals strings.Builder
-	command := exec.CommandContext(old.ctx, executable, "extract", first, renamed)
-	command.Stderr = &removals
-	lines, err := command.Output()
-	requireNoError(t, err, os.WriteFile(path, lines, 0o600))
-	const expected = `{"is_deleted":true,"session_id":"deleted"}
-{"is_deleted":false,"session_id":"rewritten","trim_before":1,"truncate_from":2}`
-	for line := range strings.Lines(expected) {
-		if !strings.Contains(removals.String(), line) {
-			t.Errorf("extract reported %q; expected %q", removals.String(), line)
-		}
-	}
-	endpoints := "--endpoints=" + restored.GetEndpoints()[0]
-	restored.runCommand("delete", endpoints, "deleted")
-	restored.runCommand("commit", endpoints, "rewritten", "--empty", "--truncate-from=2", "--trim-before=1")
-	restored.runCommand("import", endpoints, path, "--continue-sessions")
+	requireNoError(t, restored.importExtraction(old.runCommand("extract", "--store", old.StoreURL, first, renamed)))
 	restored.requireMessages("continued", "a", "b", "c", "d")
 	restored.requireMessages("rewritten", "kept", "new")
 	restored.requireMissing("deleted")

@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/unflushed"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -35,19 +37,80 @@ func (s storedSessions) addCommit(sessionID string, commit format.Commit) error 
 	return err
 }
 
-// applyExtraction does what an operator does with the output of qcommit extract.
+// applyExtraction replaces the end of the session by the extracted commits, which keep their versions.
 func (s storedSessions) applyExtraction(session *extract.Session) error {
+	extracted, head := storedSessions{}, session.Head
+	err := session.ReadCommits(func(commit format.Commit) error { return extracted.addCommit(session.ID, commit) })
+	if err != nil || head.IsDeleted {
+		s[session.ID] = nil
+		return err
+	}
+	commits := extracted[session.ID]
+	if len(commits) == 0 || commits[len(commits)-1].version != head.Version {
+		commits = append(commits, storedCommit{version: head.Version, firstIndex: head.NextIndex})
+	}
+	commits[len(commits)-1].metadata, commits[len(commits)-1].extensions = head.Metadata, head.Extensions
 	var kept []storedCommit
 	for _, commit := range s[session.ID] {
-		firstIndex := max(commit.firstIndex, session.Head.FirstIndex)
-		endIndex := min(commit.firstIndex+uint64(len(commit.messages)), session.KeptEndIndex)
+		firstIndex := max(commit.firstIndex, head.FirstIndex)
+		endIndex := min(commit.firstIndex+uint64(len(commit.messages)), commits[0].firstIndex)
 		if firstIndex < endIndex {
 			messages := commit.messages[firstIndex-commit.firstIndex : endIndex-commit.firstIndex]
 			kept = append(kept, storedCommit{version: commit.version, firstIndex: firstIndex, messages: messages})
 		}
 	}
-	s[session.ID] = kept
-	return session.ReadCommits(func(commit format.Commit) error { return s.addCommit(session.ID, commit) })
+	s[session.ID] = append(kept, commits...)
+	return nil
+}
+
+// listMessages returns the live messages of a session by index.
+func (s storedSessions) listMessages(sessionID string) map[uint64]string {
+	messages := map[uint64]string{}
+	for _, commit := range s[sessionID] {
+		for offset, message := range commit.messages {
+			messages[commit.firstIndex+uint64(offset)] = string(message)
+		}
+	}
+	return messages
+}
+
+// applyRange adds the extraction of stored to sessions, which has the bucket's content. It requires that extract skips
+// no session, and that an import of its steps gives the same messages.
+func (sim *simulatedCluster) applyRange(stored extract.StoredRange, sessions storedSessions) error {
+	extracted, err := stored.ExtractSessions()
+	if err != nil || len(extracted) == 0 {
+		return err
+	}
+	var sessionIDs []string
+	for _, session := range extracted {
+		sessionIDs = append(sessionIDs, session.ID)
+	}
+	heads, err := bucket.ReadHeads(context.Background(), sim.main, sim.store.content, stored.Range, sessionIDs)
+	if err != nil {
+		return err
+	}
+	for _, session := range extracted {
+		sim.countEvent("extracted session")
+		head, messages := heads[session.ID], sessions.listMessages(session.ID)
+		change, conflict := extract.Selection{IncludesNewSessions: true}.PlanChange(session, head.Head, head.Manifest)
+		err := change.ReadSteps(func(commit format.Commit, step unflushed.Step) error {
+			maps.DeleteFunc(messages, func(index uint64, _ string) bool {
+				return index < step.TrimBefore || index >= step.TruncateFrom
+			})
+			single := storedSessions{}
+			err := single.addCommit(session.ID, commit)
+			maps.Copy(messages, single.listMessages(session.ID))
+			return err
+		})
+		if err := errors.Join(err, sessions.applyExtraction(session)); err != nil {
+			return err
+		}
+		if conflict != "" || !maps.Equal(messages, sessions.listMessages(session.ID)) {
+			return fmt.Errorf("session %q has the conflict %q, or its steps give other messages than its commits",
+				session.ID, conflict)
+		}
+	}
+	return nil
 }
 
 func (sim *simulatedCluster) readBucket() storedSessions {
@@ -108,11 +171,9 @@ func (r *restoration) checkExtraction() {
 	}
 	omitted := cmp.Or(r.omittedMachine, drawElement(r.random, members...))
 	members = slices.DeleteFunc(members, func(m *machine) bool { return m == omitted })
-	inBucket := maps.Clone(sessions)
 	if err := r.extractSessions(members, sessions); err != nil {
 		r.fail("extraction: %w", err)
 	}
-	r.omitTurnsThatSuccessorHasExpired(inBucket, sessions)
 	var commits []history.ExportedCommit
 	for _, id := range slices.Sorted(maps.Keys(sessions)) {
 		for _, commit := range sessions[id] {
@@ -138,12 +199,7 @@ func (r *restoration) checkExtraction() {
 func (sim *simulatedCluster) extractSessions(machines []*machine, sessions storedSessions) error {
 	isPublished := func(*format.Manifest) (bool, error) { return false, nil }
 	return sim.visitStoredRanges(machines, isPublished, func(stored extract.StoredRange) error {
-		extracted, err := stored.ExtractSessions()
-		for _, session := range extracted {
-			sim.countEvent("extracted session")
-			err = errors.Join(err, sessions.applyExtraction(session))
-		}
-		return err
+		return sim.applyRange(stored, sessions)
 	})
 }
 

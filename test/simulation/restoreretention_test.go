@@ -37,3 +37,27 @@ func TestRestoredClusterKeepsSessionWithUnflushedCommit(t *testing.T) {
 		s.operations = s.operations[:operationCount]
 	})
 }
+
+// finishRestore checks that the extraction still finds the session.
+func TestRestoredClusterKeepsSessionWhoseTTLWasRemovedByAnUnflushedCommit(t *testing.T) {
+	configure := func(s *settings) {
+		useCurrentBinaries(s)
+		s.FlushInterval = 10 * time.Minute
+	}
+	runScenario(t, configure, func(s *scenario) {
+		const ttl = 20 * time.Second
+		s.waitForInitialSplits()
+		s.createExpiringSession("kept", ttl)
+		s.requireFlush()
+		s.createExpiringSession("kept", 0)
+		r := s.startRestoration()
+		s.requireSuccess(r.attemptRestore(true))
+		s.sleep(3 * ttl)
+		r.finishRestore()
+		// The final checks commit, and their wait for an empty buffer times out before FlushInterval.
+		s.main.Go(func() {
+			s.sleep(30 * time.Second)
+			s.requireFlush()
+		})
+	})
+}

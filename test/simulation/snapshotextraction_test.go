@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"reflect"
 	"testing"
 	"time"
@@ -15,22 +14,17 @@ import (
 )
 
 // extractWithStore returns the bucket's content after an extraction that also reads the objects of snapshots.
-func (s *scenario) extractWithStore(machines ...*machine) (sessions storedSessions, hasRemoval bool) {
-	sessions = s.readBucket()
+func (s *scenario) extractWithStore(machines ...*machine) storedSessions {
+	sessions := s.readBucket()
 	isPublished := func(*format.Manifest) (bool, error) { return false, nil }
 	s.requireSuccess(s.visitStoredRanges(machines, isPublished, func(stored extract.StoredRange) error {
 		err := stored.ReadSnapshotObjects(context.Background(), s.main, s.store.content)
 		if err != nil || !stored.IsComplete() {
 			return err
 		}
-		extracted, err := stored.ExtractSessions()
-		for _, session := range extracted {
-			hasRemoval = hasRemoval || session.HasRemoval
-			err = errors.Join(err, sessions.applyExtraction(session))
-		}
-		return err
+		return s.applyRange(stored, sessions)
 	}))
-	return sessions, hasRemoval
+	return sessions
 }
 
 // deleteUnpublishedIndexFiles has the effect of a restored cluster's search for orphans.
@@ -70,12 +64,9 @@ func TestExtractionHasCommitThatFullVoterHasDropped(t *testing.T) {
 		}
 		version := s.requireWrite(request).GetCommit().GetVersion()
 		s.installUnpublishedSnapshot()
-		sessions, hasRemoval := s.extractWithStore(s.c, s.b)
+		sessions := s.extractWithStore(s.c, s.b)
 		s.requireSuccess(sessions.checkVersion(sessionID, version))
-		if hasRemoval != (removal != "") {
-			s.fail("HasRemoval is %t after the removal %q", hasRemoval, removal)
-		}
-		if expected, _ := s.extractWithStore(s.c, s.a); !reflect.DeepEqual(sessions[sessionID], expected[sessionID]) {
+		if expected := s.extractWithStore(s.c, s.a); !reflect.DeepEqual(sessions[sessionID], expected[sessionID]) {
 			s.fail("the %d commits from the objects differ from the %d from the leader's log",
 				len(sessions[sessionID]), len(expected[sessionID]))
 		}
@@ -101,7 +92,7 @@ func TestFullVoterKeepsCommitsUntilTheirPublication(t *testing.T) {
 		s.waitUntilBlocked(s.a)
 		s.sleep(20 * time.Second)
 		s.deleteUnpublishedIndexFiles()
-		sessions, _ := s.extractWithStore(s.c, s.b)
+		sessions := s.extractWithStore(s.c, s.b)
 		s.requireSuccess(sessions.checkVersion(sessionID, version))
 		s.store.intercept = nil
 	})

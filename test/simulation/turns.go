@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/devtools/history"
+	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/router"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -231,6 +233,21 @@ func (c *client) statTurn(t *turn) (*pb.StatResponse, error) {
 	return head, err
 }
 
+// endTTLSuspension commits to a session that a restore keeps for a day, after which its TTL applies again.
+func (c *client) endTTLSuspension(sessionID string, head *pb.StatResponse) error {
+	hash := uint64(keyspace.HashSessionID(sessionID))
+	hashRange := keyspace.Range{First: hash, Last: hash}
+	state, err := bucket.LoadOverlappingState(context.Background(), c.store.content, hashRange)
+	if err != nil || head.Version > state.Manifests[0].HistoryVersion ||
+		format.GetRemainingTTLSuspension(state.Manifests[0]) == 0 {
+		return err
+	}
+	ctx, cancel := sched.WithTimeout(context.Background(), c.main, c.timeout)
+	defer cancel()
+	_, err = c.getRouter().Commit(ctx, &pb.CommitRequest{SessionId: sessionID, ExpectedVersion: &head.Version})
+	return err
+}
+
 // waitForExpirations requires that every session with a TTL disappears.
 func (c *client) waitForExpirations() {
 	for _, t := range c.turns {
@@ -239,7 +256,7 @@ func (c *client) waitForExpirations() {
 			// A commit that a fast clock has dated expires that much later.
 			isPostponed := head.GetUpdateTime() > c.main.Now().Add(recoveryTimeout/2).UnixMicro()
 			if head.GetTtlMs() > 0 && !isPostponed {
-				return fmt.Errorf("it has the head %v", head)
+				return errors.Join(fmt.Errorf("it has the head %v", head), c.endTTLSuspension(t.id, head))
 			}
 			return err
 		})
@@ -271,19 +288,4 @@ func (c *client) checkEndedEpochs() {
 				t.id, response.Commit.WriterEpoch, t.epochs)
 		}
 	}
-}
-
-// omitTurnsThatSuccessorHasExpired removes those from the history that the restored cluster may have deleted from the
-// bucket. It has applied the flushed TTL, and cannot know of the old cluster's unflushed commits.
-func (r *restoration) omitTurnsThatSuccessorHasExpired(inBucket, withExtraction storedSessions) {
-	isOmitted := map[string]bool{}
-	for _, operation := range r.operations {
-		id := operation.SessionID
-		if _, isExtracted := withExtraction[id]; isExtracted && inBucket[id] == nil {
-			isOmitted[id] = isOmitted[id] || operation.Request.TTLMilliseconds != nil
-		}
-	}
-	r.operations = slices.DeleteFunc(r.operations, func(operation history.Operation) bool {
-		return isOmitted[operation.SessionID]
-	})
 }

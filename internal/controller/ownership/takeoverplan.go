@@ -175,9 +175,7 @@ func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, []bu
 	}
 	manifests, err = bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
 	for _, manifest := range manifests {
-		if t.previous.GetOwner().ClusterID == 0 {
-			manifest.ClockSamples = nil // Only the wall clock has measured the time spent in a backup.
-		} else {
+		if t.previous.GetOwner().ClusterID != 0 {
 			// Any session may have a newer commit on the disks of the replaced cluster, which import can still add.
 			format.SuspendExpiry(manifest)
 		}

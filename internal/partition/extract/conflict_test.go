@@ -13,23 +13,34 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
-func TestAppendConflictsWithLaterRemovalInBucket(t *testing.T) {
+// describeSkip takes the logs to start directly before the session's first write.
+func describeSkip(selection Selection, session *Session, stored format.Head, manifest *format.Manifest) string {
+	session.start.checkpoint = &format.Manifest{LastVersion: session.writes[0].Version - 1}
+	_, cause := selection.PlanChange(session, stored, manifest)
+	return cause
+}
+
+func describeConflict(session *Session, stored format.Head, manifest *format.Manifest) string {
+	return describeSkip(Selection{IncludesNewSessions: true}, session, stored, manifest)
+}
+
+func TestAppendConflictsWithLaterWriteInBucket(t *testing.T) {
 	var record session.Record
 	record.Head, record.MessageCount = session.Head{Version: 7, RewriteVersion: 2, NextIndex: 4}, 1
-	session := &Session{KeptEndIndex: record.Head.NextIndex}
+	session := &Session{}
 	session.addRecord(1, &record)
 	for name, test := range map[string]struct {
 		stored     format.Head
 		isConflict bool
 	}{
 		"older head":             {format.Head{Version: 5, RewriteVersion: 2, NextIndex: 3}, false},
-		"later append":           {format.Head{Version: 9, RewriteVersion: 2, NextIndex: 5}, false},
-		"trim of older messages": {format.Head{Version: 9, RewriteVersion: 2, FirstIndex: 3, NextIndex: 4}, false},
+		"later append":           {format.Head{Version: 9, RewriteVersion: 2, NextIndex: 5}, true},
+		"trim of older messages": {format.Head{Version: 9, RewriteVersion: 2, FirstIndex: 3, NextIndex: 4}, true},
 		"trim of the message":    {format.Head{Version: 9, RewriteVersion: 2, FirstIndex: 4, NextIndex: 4}, true},
 		"truncation":             {format.Head{Version: 9, RewriteVersion: 9, NextIndex: 3}, true},
 	} {
-		if conflict := session.DescribeConflict(test.stored, &format.Manifest{}); (conflict != "") != test.isConflict {
-			t.Errorf("%s: DescribeConflict = %q, expected a conflict: %t", name, conflict, test.isConflict)
+		if conflict := describeConflict(session, test.stored, &format.Manifest{}); (conflict != "") != test.isConflict {
+			t.Errorf("%s: the conflict is %q, expected a conflict: %t", name, conflict, test.isConflict)
 		}
 	}
 }
@@ -45,9 +56,9 @@ func describeCreationConflict(c *treetest.Cluster, version uint64, commitTime in
 	var record session.Record
 	record.Head = session.Head{Version: version, RewriteVersion: version, NextIndex: 1, UpdateTime: commitTime}
 	record.MessageCount = 1
-	session, stored := &Session{KeptEndIndex: 1}, readStoredHead(c)
+	session, stored := &Session{}, readStoredHead(c)
 	session.addRecord(1, &record)
-	return session.DescribeConflict(stored.Head, stored.Manifest)
+	return describeConflict(session, stored.Head, stored.Manifest)
 }
 
 func TestFlushedCreationConflictsWithErasure(t *testing.T) {
@@ -77,7 +88,7 @@ func TestFlushedCreationConflictsWithErasure(t *testing.T) {
 	})
 }
 
-func TestDroppedCreationDoesNotConflictWithSecondCreation(t *testing.T) {
+func TestCreationConflictsWithSecondCreation(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		c.Append("other", c.NewMessages(1, 20)...)
 		c.Flush()
@@ -86,8 +97,8 @@ func TestDroppedCreationDoesNotConflictWithSecondCreation(t *testing.T) {
 		c.Truncate("a", 0) // In treetest, only this sets the rewrite version.
 		c.Append("a", c.NewMessages(1, 20)...)
 		c.Flush()
-		if conflict := describeCreationConflict(c, flushedVersion+1, commitTime); conflict != "" {
-			t.Errorf("the dropped creation has conflict %q", conflict)
+		if describeCreationConflict(c, flushedVersion+1, commitTime) == "" {
+			t.Error("a dropped creation has no conflict with a later one")
 		}
 		if describeCreationConflict(c, flushedVersion, commitTime) == "" {
 			t.Error("a flushed creation has no conflict with a later one")
@@ -126,15 +137,15 @@ func TestReplacementConflictsWithErasure(t *testing.T) {
 		"creation with a trim":        {[]session.Record{trimmedCreation}, 100, false},
 		"creation and replacement":    {[]session.Record{creation, laterReplacement}, 100, false},
 	} {
-		session := &Session{KeptEndIndex: test.records[0].Head.NextIndex}
+		session := &Session{}
 		for _, record := range test.records {
 			session.addRecord(1, &record)
 		}
 		manifest := &format.Manifest{LastVersion: 5}
 		format.StartHistory(manifest, test.historyVersion)
-		conflict := session.DescribeConflict(format.Head{}, manifest)
+		conflict := describeConflict(session, format.Head{}, manifest)
 		if (conflict != "") != test.isConflict {
-			t.Errorf("%s: DescribeConflict = %q, expected a conflict: %t", name, conflict, test.isConflict)
+			t.Errorf("%s: the conflict is %q, expected a conflict: %t", name, conflict, test.isConflict)
 		}
 	}
 }
@@ -147,8 +158,8 @@ func TestSnapshotReplacementConflictsWithErasure(t *testing.T) {
 	} {
 		head := format.Head{Version: 7, RewriteVersion: 7, NextIndex: 1}
 		session := newSnapshotSession(&bucket.PendingSession{Head: head, PreviousHead: previous}, nil)
-		if conflict := session.DescribeConflict(format.Head{}, &format.Manifest{}); (conflict != "") != isConflict {
-			t.Errorf("PreviousHead %+v: DescribeConflict = %q, expected a conflict: %t", previous, conflict, isConflict)
+		if conflict := describeConflict(&session, format.Head{}, &format.Manifest{}); (conflict != "") != isConflict {
+			t.Errorf("PreviousHead %+v: the conflict is %q, expected a conflict: %t", previous, conflict, isConflict)
 		}
 	}
 }
@@ -168,26 +179,38 @@ func TestSessionThatTheBucketLacksOrHasRecreatedNeedsASelection(t *testing.T) {
 		skipCount int
 	}{
 		"append to a stored session":   {appended, format.Head{Version: 2, RewriteVersion: 2, NextIndex: 1}, 0},
-		"flushed creation":             {creation, format.Head{Version: 8, RewriteVersion: 7, NextIndex: 3}, 0},
+		"continued creation":           {creation, format.Head{Version: 8, RewriteVersion: 7, NextIndex: 3}, 2},
 		"missing creation":             {creation, format.Head{}, 1},
 		"missing trimmed replacement":  {trimmed, format.Head{}, 1},
 		"creation after a tombstone":   {creation, format.Head{Version: 4, IsDeleted: true}, 1},
-		"recreation":                   {creation, recreated, 1},
+		"recreation":                   {creation, recreated, 2},
 		"append to an erased session":  {appended, format.Head{}, 2},
-		"removal beside a later write": {trimmed, recreated, 3},
+		"removal beside a later write": {trimmed, recreated, 2},
 	} {
 		var record session.Record
 		record.Head, record.MessageCount = test.head, 2
 		if test.head.FirstIndex > 0 {
 			record.Flags = session.HasRemoval
 		}
-		session := &Session{ID: "a", KeptEndIndex: test.head.NextIndex}
+		session := &Session{ID: "a"}
 		session.addRecord(1, &record)
 		for index, selection := range selections {
-			cause := selection.DescribeSkip(session, test.stored, manifest)
+			cause := describeSkip(selection, session, test.stored, manifest)
 			if (cause != "") != (index < test.skipCount) {
-				t.Errorf("%s with %+v: DescribeSkip = %q", name, selection, cause)
+				t.Errorf("%s with %+v: the cause is %q", name, selection, cause)
 			}
 		}
+	}
+}
+
+func TestSessionThatIsSelectedInSpiteOfALaterWriteHasNoBase(t *testing.T) {
+	var record session.Record
+	record.Head, record.Flags = session.Head{Version: 7, RewriteVersion: 7}, session.HasRemoval
+	extracted := &Session{ID: "a", start: logStart{checkpoint: &format.Manifest{LastVersion: 6}}}
+	extracted.addRecord(1, &record)
+	stored := format.Head{Version: 9, RewriteVersion: 2, NextIndex: 5}
+	change, _ := Selection{SessionIDs: []string{"a"}}.PlanChange(extracted, stored, &format.Manifest{})
+	if len(change.writes) != 1 || change.base != nil {
+		t.Errorf("the change has %d writes and the base %+v, expected 1 and none", len(change.writes), change.base)
 	}
 }

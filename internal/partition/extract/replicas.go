@@ -138,6 +138,14 @@ func (s replicaSet) selectEarlierLogs() replicaSet {
 	})
 }
 
+// getFirstCheckpoint returns the manifest that precedes the entries of visitEntries.
+func (s replicaSet) getFirstCheckpoint() *format.Manifest {
+	if earlier := s.selectEarlierLogs(); len(earlier) > 0 {
+		return earlier.getFirstCheckpoint()
+	}
+	return s[0].manifest
+}
+
 func (s replicaSet) lacksSnapshotEntries() bool {
 	earlier := s.selectEarlierLogs()
 	if len(earlier) == 0 {

@@ -30,12 +30,13 @@ func (r *StoredRange) ReadSnapshotObjects(ctx context.Context, runtime sched.Run
 	if err != nil {
 		return err
 	}
-	completed.Range = r.Range
+	completed.Range, completed.hasReadSnapshot = r.Range, true
 	for _, pending := range pendingSessions {
 		if !r.ContainsSession(keyspace.HashSessionID(pending.ID)) {
 			continue
 		}
 		session := newSnapshotSession(pending, completed.replicas)
+		session.start = completed.getLogStart()
 		session.readSnapshotCommits = func(emit func(format.Commit) error) error {
 			return pending.ReadCommits(ctx, runtime, store, emit)
 		}
@@ -48,18 +49,17 @@ func (r *StoredRange) ReadSnapshotObjects(ctx context.Context, runtime sched.Run
 // newSnapshotSession derives the removals from two heads, because a run has no record of single writes.
 func newSnapshotSession(pending *bucket.PendingSession, log replicaSet) Session {
 	head, previous := pending.Head, pending.PreviousHead
+	hasRemoval := head.IsDeleted || previous.Metadata != "" && previous.Metadata != head.Metadata ||
+		pending.KeptEndIndex < previous.NextIndex || head.FirstIndex > previous.FirstIndex
 	session := Session{
-		ID: pending.ID, Head: head, KeptEndIndex: pending.KeptEndIndex, log: log, snapshotEndIndex: head.NextIndex,
-		HasMetadataRemoval: previous.Metadata != "" && previous.Metadata != head.Metadata,
-		writes:             []headID{{head.Version, head.UpdateTime}},
-		hasPreviousHead:    previous.Version != 0 && !previous.IsDeleted,
+		ID: pending.ID, Head: head, log: log, snapshotEndIndex: head.NextIndex,
+		writes:          []write{{Head: head, startIndex: pending.KeptEndIndex, hasRemoval: hasRemoval}},
+		hasPreviousHead: previous.Version != 0 && !previous.IsDeleted,
 	}
-	session.HasRemoval = head.IsDeleted || session.HasMetadataRemoval ||
-		session.KeptEndIndex < previous.NextIndex || head.FirstIndex > previous.FirstIndex
 	if head.IsDeleted {
 		session.firstDeleteVersion = head.Version
 	} else {
-		session.firstLiveWrite = session.writes[0]
+		session.firstLiveWrite = getHeadID(head)
 		if !session.hasPreviousHead {
 			session.firstLiveWrite.version = head.RewriteVersion
 		}

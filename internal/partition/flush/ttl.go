@@ -21,6 +21,7 @@ import (
 //     versionAges of this term or, for a flushed commit, from the clock samples of the manifest.
 //  2. A delete expects the candidate's version, so a later commit keeps the session.
 //  3. Each run and memtable knows its earliest deadline, and is not scanned before it.
+//  4. After a restore that has replaced a cluster, a session without a newer commit stays for format.TTLSuspension.
 type ttlExpirer struct {
 	*maintenance
 	hasChanged sched.Signal
@@ -109,7 +110,7 @@ func (e *ttlExpirer) takeView() (*ttlView, error) {
 	e.queues = map[ttlSourceID]*ttlQueue{}
 	addSource := func(id ttlSourceID, earliestDeadline int64, source ttlSource) {
 		if source.queue = previous[id]; source.queue == nil {
-			source.queue = &ttlQueue{unscannedDeadline: earliestDeadline}
+			source.queue = &ttlQueue{unscannedDeadline: earliestDeadline, suspension: view.getSuspension()}
 		}
 		if e.queues[id] = source.queue; earliestDeadline != 0 {
 			view.sources = append(view.sources, source)
@@ -173,8 +174,19 @@ func (v *ttlView) refillQueue(source ttlSource) error {
 		func(ttlCandidate) bool { return false })
 }
 
-// isOldEnough is rule 1 of ttlExpirer.
+func (v *ttlView) getSuspension() ttlSuspension {
+	remaining := format.GetRemainingTTLSuspension(v.manifest) - v.manifestAge
+	if remaining <= 0 {
+		return ttlSuspension{}
+	}
+	return ttlSuspension{lastVersion: v.manifest.HistoryVersion, endTime: v.wallTime.Add(remaining).UnixMicro()}
+}
+
+// isOldEnough is rules 1 and 4 of ttlExpirer.
 func (v *ttlView) isOldEnough(candidate ttlCandidate, isFlushed bool) bool {
+	if candidate.version <= v.getSuspension().lastVersion {
+		return false
+	}
 	if v.ages.getMinAge(candidate.version, v.takenAt) >= candidate.ttl {
 		return true
 	}

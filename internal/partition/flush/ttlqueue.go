@@ -18,7 +18,7 @@ const (
 
 // ttlCandidate is a head with a TTL. A later commit may have replaced it.
 type ttlCandidate struct {
-	// deadline is the result of format.GetTTLDeadline.
+	// deadline is the result of format.GetTTLDeadline, or the end of the suspension if that is later.
 	deadline  int64
 	sessionID string
 	version   uint64
@@ -38,6 +38,14 @@ type ttlQueue struct {
 	last ttlCandidate
 	// unscannedDeadline bounds the deadlines after last from below. It is 0 if there are none.
 	unscannedDeadline int64
+	// suspension orders the restored heads by its end, so that they do not delay the others.
+	suspension ttlSuspension
+}
+
+// ttlSuspension keeps the heads up to lastVersion until the wall time endTime. The zero value keeps none.
+type ttlSuspension struct {
+	lastVersion uint64
+	endTime     int64
 }
 
 // getNextDeadline returns 0 once all heads are handled.
@@ -68,6 +76,9 @@ func (q *ttlQueue) refill(wallTime, headCount int64, scan headScan, isReplaced f
 	}
 	err := scan(func(sessionID string, head format.Head) {
 		deadline := format.GetTTLDeadline(head.UpdateTime, head.Extensions)
+		if deadline != 0 && head.Version <= q.suspension.lastVersion {
+			deadline = max(deadline, q.suspension.endTime)
+		}
 		candidate := ttlCandidate{deadline, sessionID, head.Version, head.Extensions.GetTTL()}
 		if deadline == 0 || compareCandidates(candidate, q.last) <= 0 ||
 			limit.deadline != 0 && compareCandidates(candidate, limit) > 0 ||

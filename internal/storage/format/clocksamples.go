@@ -7,7 +7,12 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 )
 
-const maxClockSampleCount = 16
+const (
+	maxClockSampleCount = 16
+	// TTLSuspension is the least running time after SuspendExpiry in which no restored session expires by its TTL.
+	// A TTL can be seconds, which is too short to import the unflushed commit that has removed it.
+	TTLSuspension = 24 * time.Hour
+)
 
 // GetExpiryTime returns the time, at most wallTime, to compare the commit times in manifest with. A commit whose
 // time is more than lifetime before it is older than lifetime in monotonic time, however the wall clocks have jumped.
@@ -21,6 +26,23 @@ func GetExpiryTime(manifest *Manifest, wallTime time.Time, lifetime time.Duratio
 // SuspendExpiry makes GetExpiryTime precede all commit times until the partition has run for the respective lifetime.
 func SuspendExpiry(manifest *Manifest) {
 	manifest.ClockSamples = []*formatpb.ClockSample{{Time: 1}}
+}
+
+// GetRemainingTTLSuspension returns 0 once the manifest has recorded TTLSuspension since SuspendExpiry, or without that
+// call. The sample of SuspendExpiry stays the first, and its time is the running time.
+func GetRemainingTTLSuspension(manifest *Manifest) time.Duration {
+	if len(manifest.ClockSamples) == 0 {
+		return 0
+	}
+	return time.Duration(max(0, TTLSuspension.Microseconds()-manifest.ClockSamples[0].Time)) * time.Microsecond
+}
+
+// AgeClockSamples returns copies of samples after elapsed microseconds.
+func AgeClockSamples(samples []*formatpb.ClockSample, elapsed int64) (aged []*formatpb.ClockSample) {
+	for _, sample := range samples {
+		aged = append(aged, &formatpb.ClockSample{Time: sample.Time + elapsed, Age: sample.Age + elapsed})
+	}
+	return aged
 }
 
 // FindRecentClockSample returns the sample with the lowest time among those younger than maxAge, or nil.
@@ -40,9 +62,7 @@ func advanceClockSamples(manifest *Manifest, edit *formatpb.Edit) (samples []*fo
 	if edit.BaseLogIndex == manifest.LogIndex {
 		elapsed = edit.BaseAge
 	}
-	for _, sample := range manifest.ClockSamples {
-		samples = append(samples, &formatpb.ClockSample{Time: sample.Time + elapsed, Age: sample.Age + elapsed})
-	}
+	samples = AgeClockSamples(manifest.ClockSamples, elapsed)
 	if edit.OldestCommitTime == 0 {
 		return samples
 	}

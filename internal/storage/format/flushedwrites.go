@@ -67,3 +67,14 @@ func FindLastFlushedVersion(manifest *Manifest, historyVersion uint64) (version 
 	}
 	return 0, false
 }
+
+// IncludesWritesOf reports whether manifest has all versions that earlier has flushed. A restored backup can lack some.
+func IncludesWritesOf(manifest, earlier *Manifest) bool {
+	for _, history := range slices.Backward(listHistories(earlier)) {
+		if history.LastVersion > history.HistoryVersion {
+			version, _ := FindLastFlushedVersion(manifest, history.HistoryVersion)
+			return version >= history.LastVersion
+		}
+	}
+	return true
+}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // restoreKey holds the backup's ID in the target of an unfinished restore.
@@ -86,6 +88,11 @@ func completeRestore(
 	}
 	if err := bucket.WriteOriginID(ctx, target, cmp.Or(stored.OriginID, stored.Cluster.ClusterID)); err != nil {
 		return Summary{}, err
+	}
+	// Only the wall clock has measured the time spent in the backup. The samples have the age of the commits before it.
+	backupAge := max(0, time.Since(stored.EndTime))
+	for _, manifest := range stored.manifests {
+		manifest.ClockSamples = format.AgeClockSamples(manifest.ClockSamples, backupAge.Microseconds())
 	}
 	// The ranges are disjoint, so init refuses the target until the last manifest exists.
 	if err := stored.publishState(ctx, target); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/unflushed"
 )
 
 // targetChunkSize is the size up to which consecutive messages are merged into one commit.
@@ -49,8 +50,8 @@ type chunk struct {
 	hasSuccessor bool
 	// followsUnreadInput is set if damaged input may have earlier messages of the session.
 	followsUnreadInput bool
-	// flushedCount is the number of live messages before firstIndex that the output of extract omits.
-	flushedCount uint64
+	// step is nil unless the chunk is one line of extract.
+	step *unflushed.Step
 	// unnumberedID is the session that an import created for this conversation if it was the only one of its file.
 	unnumberedID string
 	// location is that of the first record.

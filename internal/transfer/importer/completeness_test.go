@@ -85,17 +85,6 @@ func TestUnreadInputIsNotPadded(t *testing.T) {
 	}
 }
 
-func TestExtractedSessionNeedsItsFlushedMessages(t *testing.T) {
-	source := newSource("extract", formatExportLine("s", 2, "json", `[3],"session_first_index":0`))
-	cluster, options := startClient(t), Options{ContinuesSessions: true}
-	requireError(t, importWithOptions(t, cluster, options, source), "lacks the 2 messages before index 2")
-	requireImport(t, cluster, newSessionSource("s", "1\n2"))
-	if err := importWithOptions(t, cluster, options, source); err != nil {
-		t.Fatal(err)
-	}
-	checkSession(t, cluster, "s", 0, "1", "2", "3")
-}
-
 func TestChangeFeedIsRefused(t *testing.T) {
 	for _, content := range []string{
 		`{"batch":1,"type":"commit","is_last":true,"trim_before":0,` + formatExportLine("s", 0, "json", "[1]")[1:],

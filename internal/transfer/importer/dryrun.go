@@ -17,6 +17,8 @@ type PlannedSession struct {
 	MessageCount int    `json:"message_count"`
 	// Preview is the start of the first of these messages.
 	Preview string `json:"preview"`
+	// IsDeleted is true if a line of extract deletes the session. Later lines can create it again.
+	IsDeleted bool `json:"is_deleted,omitempty"`
 
 	version, firstIndex, nextIndex uint64
 	state                          sessionState
@@ -43,6 +45,9 @@ func (d *DryRun) Stat(ctx context.Context, request *client.StatRequest) (*client
 	if !isPlanned {
 		return d.Cluster.Stat(ctx, request)
 	}
+	if session.version == 0 {
+		return nil, client.ErrNotFound
+	}
 	return &client.StatResponse{
 		Version: session.version, FirstIndex: session.firstIndex, NextIndex: session.nextIndex,
 		Metadata: session.state.metadata, Closed: session.state.isClosed, TtlMs: session.state.ttlMilliseconds,
@@ -62,17 +67,29 @@ func (d *DryRun) Commit(ctx context.Context, request *client.CommitRequest) (*cl
 	defer d.mutex.Unlock()
 	session := d.sessions[request.SessionId]
 	session.SessionID, session.version = request.SessionId, head.GetVersion()+1
-	session.firstIndex = max(head.GetFirstIndex(), request.GetTrimBefore())
-	session.nextIndex = head.GetNextIndex() + uint64(len(request.Messages))
+	startIndex := head.GetNextIndex()
+	if request.TruncateFrom != nil {
+		startIndex = *request.TruncateFrom
+	}
+	session.firstIndex = max(min(head.GetFirstIndex(), startIndex), request.GetTrimBefore())
+	session.nextIndex = startIndex + uint64(len(request.Messages))
 	session.state = getSessionState(head)
 	session.state.applyRequest(request)
-	liveMessages := request.Messages[max(session.firstIndex, head.GetNextIndex())-head.GetNextIndex():]
+	liveMessages := request.Messages[max(session.firstIndex, startIndex)-startIndex:]
 	if session.MessageCount == 0 && len(liveMessages) > 0 {
 		session.Preview = fmt.Sprintf("%.80s", liveMessages[0])
 	}
 	session.MessageCount += len(liveMessages)
 	d.sessions[request.SessionId] = session
 	return &client.CommitResponse{Version: session.version, NextIndex: session.nextIndex}, nil
+}
+
+// Delete implements Cluster.
+func (d *DryRun) Delete(_ context.Context, request *client.DeleteRequest) (*client.DeleteResponse, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.sessions[request.SessionId] = PlannedSession{SessionID: request.SessionId, IsDeleted: true}
+	return &client.DeleteResponse{Deleted: true}, nil
 }
 
 // CommitAsync implements Cluster. It ignores ExpectedCommitId, because nothing else changes a planned session.

@@ -14,12 +14,12 @@ import (
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
+	"github.com/qcommit/qcommit/internal/api/unflushed"
 )
 
 var errChangeFeed = errors.New("the line is a record of the change feed, whose removals an import cannot apply; " +
 	"import the output of export without --cursor-file")
 
-// parseExport merges the commit into the current chunk, or starts another.
 func (p *parser) parseExport(line []byte) error {
 	next, err := p.decodeCommit(line)
 	if errors.Is(err, errChangeFeed) {
@@ -27,6 +27,14 @@ func (p *parser) parseExport(line []byte) error {
 	} else if err != nil {
 		return damageError{err}
 	}
+	if next.step != nil {
+		return p.parseStep(next)
+	}
+	return p.addExportedCommit(next)
+}
+
+// addExportedCommit merges next into the current chunk, or starts another.
+func (p *parser) addExportedCommit(next *chunk) error {
 	next.followsUnreadInput, p.followsDamage = p.followsDamage, false
 	current := p.current
 	next.isContinuation = current != nil && current.sessionID == next.sessionID
@@ -72,8 +80,9 @@ type exportLine struct {
 	CommitTime      string           `json:"commit_time"`
 	IsClosed        bool             `json:"closed"`
 	TTLMilliseconds uint64           `json:"ttl_ms"`
-	// SessionFirstIndex exists only in the output of extract.
-	SessionFirstIndex *uint64 `json:"session_first_index"`
+	// Step and SessionFirstIndex exist only in the output of extract.
+	Step              *unflushed.Step `json:"unflushed"`
+	SessionFirstIndex *uint64         `json:"session_first_index"`
 	// IsLast and TrimBefore exist only in the change feed.
 	IsLast     *json.RawMessage `json:"is_last"`
 	TrimBefore *json.RawMessage `json:"trim_before"`
@@ -141,16 +150,12 @@ func (p *parser) decodeCommit(line []byte) (*chunk, error) {
 	}
 	next := &chunk{
 		sessionID: p.options.Prefix + *decoded.SessionID, firstIndex: *decoded.FirstIndex,
-		messages: make([][]byte, len(decoded.Messages)), location: p.location,
+		messages: make([][]byte, len(decoded.Messages)), location: p.location, step: decoded.getStep(),
 	}
 	next.commits = []exportedCommit{{next.getNextIndex(), p.parseCommitTime(decoded.CommitTime)}}
 	next.isClosed, next.ttlMilliseconds = decoded.IsClosed, decoded.TTLMilliseconds
 	if err := backend.ValidateExtensionOptions(&client.CommitRequest{TtlMs: &next.ttlMilliseconds}); err != nil {
 		return nil, err
-	}
-	// A session under another ID is not expected to have the flushed messages.
-	if decoded.SessionFirstIndex != nil && p.options.Prefix == "" {
-		next.flushedCount = next.firstIndex - min(*decoded.SessionFirstIndex, next.firstIndex)
 	}
 	for index, value := range decoded.Messages {
 		next.messages[index] = value

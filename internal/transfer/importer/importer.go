@@ -36,6 +36,7 @@ const (
 type Cluster interface {
 	Commit(context.Context, *client.CommitRequest) (*client.CommitResponse, error)
 	CommitAsync(context.Context, *client.CommitRequest, func(*client.CommitResponse, error))
+	Delete(context.Context, *client.DeleteRequest) (*client.DeleteResponse, error)
 	Read(context.Context, *client.ReadRequest) (*client.ReadResponse, error)
 	Stat(context.Context, *client.StatRequest) (*client.StatResponse, error)
 }
@@ -50,7 +51,7 @@ type Options struct {
 	// KeepsFields stores the other fields of a conversation as a message before its messages.
 	KeepsFields  bool
 	SkipsDamaged bool
-	// ContinuesSessions appends at a session's next index although no message shows that the input has its history.
+	// ContinuesSessions applies the lines of extract, which can also remove messages and sessions.
 	ContinuesSessions bool
 	// AllowsTrimmed accepts input below the first index of a session whose later messages match.
 	AllowsTrimmed bool
@@ -94,7 +95,7 @@ type Progress struct {
 	TrimmedMessageCount atomic.Int64
 	// Existing messages were stored before, and are equal to the input.
 	ImportedMessageCount, ExistingMessageCount atomic.Int64
-	CreatedSessionCount                        atomic.Int64
+	CreatedSessionCount, DeletedSessionCount   atomic.Int64
 	SkippedFileCount, SkippedRecordCount       atomic.Int64
 	ErrorCount                                 atomic.Int64
 }
@@ -234,7 +235,7 @@ func (i *importer) claimSession(sessionID, sourceName string) error {
 
 func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 	w := writer{
-		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
+		cluster: i.cluster, progress: i.options.Progress, unfinishedSteps: map[string]*stepProgress{},
 		matchedVersions: map[keyspace.SessionHash]uint64{}, reportWarning: i.reportWarning,
 		paddedIndexes: map[keyspace.SessionHash]uint64{}, writtenVersions: map[keyspace.SessionHash]uint64{},
 		trimmedSessions: map[string]*trimmedInput{}, omitsTimes: &i.omitsTimes, pipelineSlots: i.pipelineSlots,
@@ -257,6 +258,12 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 		}
 		failedSessions[c.sessionID] = true
 		i.reportError(err)
+	}
+	for sessionID, progress := range w.unfinishedSteps {
+		if !failedSessions[sessionID] && ctx.Err() == nil {
+			i.reportError(fmt.Errorf("%s: session %q: the input lacks its lines from step %d on",
+				progress.location, sessionID, progress.nextNumber))
+		}
 	}
 	for sessionID, trimmed := range w.trimmedSessions {
 		err := trimmed.checkIsAllowed(i.options.AllowsTrimmed)

@@ -20,6 +20,11 @@ func getSessionState(head *client.StatResponse) sessionState {
 	return sessionState{head.GetMetadata(), head.GetClosed(), head.GetTtlMs()}
 }
 
+func (s sessionState) isEqual(other sessionState) bool {
+	return bytes.Equal(s.metadata, other.metadata) && s.isClosed == other.isClosed &&
+		s.ttlMilliseconds == other.ttlMilliseconds
+}
+
 func (s *sessionState) applyRequest(request *client.CommitRequest) {
 	if request.Metadata != nil {
 		s.metadata = request.Metadata
@@ -50,13 +55,13 @@ func (w *writer) expiresBefore(c *chunk) bool {
 }
 
 // completeState sets the state and the last time of c if no commit of its messages has done so. Any commit of another
-// writer may have cleared the state, so only this import's own version gets it, unless the input continues the session.
+// writer may have cleared the state, so only this import's own version gets it.
 func (w *writer) completeState(ctx context.Context, c *chunk) error {
 	commits := c.listCommits(w.omitsTimes.Load())
 	isOwnVersion := w.writtenVersions[keyspace.HashSessionID(w.sessionID)] == w.version
 	request := &client.CommitRequest{OriginalTime: commits[len(commits)-1].commitTime}
 	lacksTime := isOwnVersion && request.OriginalTime != 0 && request.OriginalTime != w.writtenTime
-	if (isOwnVersion || w.continuesSessions) && w.nextIndex == c.getNextIndex() &&
+	if isOwnVersion && w.nextIndex == c.getNextIndex() &&
 		(w.addMissingState(c, request) || lacksTime) {
 		if err := w.commit(ctx, request); err != nil {
 			return err

@@ -45,10 +45,9 @@ func (t *trimmedInput) checkIsAllowed(allowsTrimmed bool) error {
 
 // writer commits the chunks of the sessions assigned to it, in order.
 type writer struct {
-	cluster           Cluster
-	progress          *Progress
-	reportWarning     func(format string, arguments ...any)
-	continuesSessions bool
+	cluster       Cluster
+	progress      *Progress
+	reportWarning func(format string, arguments ...any)
 	// omitsTimes and pipelineSlots are shared by all writers.
 	omitsTimes    *atomic.Bool
 	pipelineSlots *semaphore.Weighted
@@ -60,6 +59,8 @@ type writer struct {
 	paddedIndexes map[keyspace.SessionHash]uint64
 	// trimmedSessions holds the sessions with input below their first index.
 	trimmedSessions map[string]*trimmedInput
+	// unfinishedSteps holds the sessions whose lines of extract have started and not ended.
+	unfinishedSteps map[string]*stepProgress
 	// The last known head of sessionID. A missing session has version 0.
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
@@ -73,6 +74,10 @@ type writer struct {
 // writeChunk makes the session contain the chunk. Every commit is conditional on the version whose
 // next index it relies on, so no message is appended twice, whatever ran before or runs concurrently.
 func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
+	if c.step != nil {
+		defer func() { w.sessionID = "" }() // A step does not maintain the last known head.
+		return w.writeStep(ctx, c)
+	}
 	if w.sessionID != c.sessionID {
 		// Assuming a new session saves a round trip; a conflict corrects it. A resumed import finds
 		// long sequences of existing sessions.
@@ -119,13 +124,13 @@ func (w *writer) checkUnnumberedSession(ctx context.Context, c *chunk) error {
 }
 
 func (w *writer) loadHead(ctx context.Context) error {
-	head, err := w.cluster.Stat(ctx, &client.StatRequest{SessionId: w.sessionID})
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+	head, err := w.statSession(ctx, w.sessionID)
+	if err != nil {
 		return err
 	}
 	w.version, w.firstIndex, w.nextIndex = head.GetVersion(), head.GetFirstIndex(), head.GetNextIndex()
 	w.state = getSessionState(head)
-	w.isResuming = err == nil
+	w.isResuming = head != nil
 	return nil
 }
 
@@ -153,7 +158,7 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 	default:
 		err = fmt.Errorf(
 			"%w: they have no message in common before index %d, so their histories may differ; delete the "+
-				"session or use another prefix (the output of extract needs import --continue-sessions)",
+				"session or use another prefix",
 			errMismatch, w.nextIndex)
 	}
 	if err == nil {
@@ -215,15 +220,14 @@ func (w *writer) commitMessages(ctx context.Context, c *chunk) error {
 // hasInputHistory reports whether the session never had a message, or this import has compared or written the end of
 // its current version. Adjacent indexes prove nothing, because a session can have been deleted and written again.
 func (w *writer) hasInputHistory() bool {
-	return w.nextIndex == 0 || w.continuesSessions ||
-		w.matchedVersions[keyspace.HashSessionID(w.sessionID)] == w.version
+	return w.nextIndex == 0 || w.matchedVersions[keyspace.HashSessionID(w.sessionID)] == w.version
 }
 
 // commitAfterPadding advances an empty session to the first index of a trimmed one, with empty messages that the same
 // commit trims. The last padding shares the commit of c if it fits, so an interrupted import is recognizable by a next
 // index that is a multiple of backend.MaxMessageCount.
 func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
-	isPadding := w.firstIndex == w.nextIndex && (w.nextIndex%backend.MaxMessageCount == 0 || w.continuesSessions)
+	isPadding := w.firstIndex == w.nextIndex && w.nextIndex%backend.MaxMessageCount == 0
 	if c.isContinuation || !isPadding && !w.hasOnlyPadding(c) {
 		return fmt.Errorf("%w: its next index is %d, but the input continues at %d",
 			errMismatch, w.nextIndex, c.firstIndex)
@@ -234,11 +238,6 @@ func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
 	if c.followsUnreadInput {
 		return fmt.Errorf("%w: the input starts at index %d, and the damaged input before it may have earlier "+
 			"messages; repair or remove that", errMismatch, c.firstIndex)
-	}
-	if c.flushedCount > 0 {
-		return fmt.Errorf("%w: it lacks the %d messages before index %d, which were flushed and have since expired, "+
-			"been deleted or been lost; restore them with backup restore-sessions, or import only the rest with "+
-			"--prefix", errMismatch, c.flushedCount, c.firstIndex)
 	}
 	w.paddedIndexes[keyspace.HashSessionID(w.sessionID)] = c.firstIndex
 	for w.nextIndex < c.getNextIndex() {
