@@ -143,7 +143,11 @@ func TestClosingTTLSizeAndTimesSurviveEveryCopy(t *testing.T) {
 	f.runCommand("backup", "--store", f.StoreURL, "--to", repositoryURL)
 	exportPath := filepath.Join(t.TempDir(), "export.jsonl")
 	requireNoError(t, os.WriteFile(exportPath, f.runCommand("export", "--store", f.StoreURL), 0o644))
-	feed := f.runCommand("export", "--store", f.StoreURL, "--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+	feedDirectory := t.TempDir()
+	f.runCommand("export", "--store", f.StoreURL, "--output-dir", feedDirectory,
+		"--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+	feed, err := os.ReadFile(filepath.Join(feedDirectory, "000000000001.jsonl"))
+	requireNoError(t, err)
 	requireSubstring(t, string(feed), `"messages":[],"closed":true,"ttl_ms":1000000000}`)
 
 	imported := startCluster(t, devcluster.Options{})

@@ -26,9 +26,24 @@ type batchOutput interface {
 
 type batchStream struct{ writer io.Writer }
 
+// checkStreamKeepsLines refuses a pipe and a socket. The feed cannot know which of the written lines their reader has
+// stored, and has no earlier cursor from which to repeat the others.
+func checkStreamKeepsLines(writer io.Writer) error {
+	file, isFile := writer.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+		return errors.New("standard output is a pipe or a socket, whose reader would lose changes at a crash; " +
+			"pass --output-dir, or redirect the output to a file")
+	}
+	return err
+}
+
 func (s batchStream) startBatch(int64) (io.Writer, error) { return s.writer, nil }
 
-// finishBatch syncs a regular file. A pipe or a terminal cannot be synced.
+// finishBatch syncs a regular file. A terminal cannot be synced.
 func (s batchStream) finishBatch() error {
 	file, isFile := s.writer.(*os.File)
 	if !isFile {

@@ -95,5 +95,8 @@ func openCursor(path, prefix string, shard bucket.Shard) (cursorFile, *sessionSe
 	if err != nil {
 		return cursorFile{}, nil, errors.Join(fmt.Errorf("cursor file %q: %w", path, err), set.database.Close())
 	}
+	if cursor.Revision == set.state.LastRevision {
+		set.state.recordSavedBatch() // A crash can follow the cursor's write.
+	}
 	return cursor, set, nil
 }

@@ -68,6 +68,11 @@ func OpenFeed(runtime sched.Runtime, store objstore.Store, options FeedOptions) 
 	if !utf8.ValidString(options.Prefix) {
 		return nil, fmt.Errorf("the prefix %q is not valid UTF-8", options.Prefix)
 	}
+	if options.OutputDirectory == "" {
+		if err := checkStreamKeepsLines(options.Stream); err != nil {
+			return nil, err
+		}
+	}
 	cursor, set, err := openCursor(options.CursorPath, options.Prefix, options.Shard)
 	if err != nil {
 		return nil, err
@@ -216,7 +221,9 @@ func (f *Feed) saveCursor() error {
 	if f.encoder == nil && f.cursor.Checksum == f.cursor.computeChecksum() {
 		return nil
 	}
-	hasBatch := f.encoder != nil
+	if f.state.SavingBatch = 0; f.encoder != nil {
+		f.state.SavingBatch = f.state.LastBatch
+	}
 	// This precedes the rename of a batch's file, so no consumer of files can have taken a batch that is not closed.
 	f.state.ClosedBatch = f.state.LastBatch
 	f.state.LastRevision++
@@ -230,9 +237,7 @@ func (f *Feed) saveCursor() error {
 	if err := f.cursor.writeFile(f.options.CursorPath); err != nil {
 		return err
 	}
-	if hasBatch {
-		f.state.SavedBatch = f.state.LastBatch
-	}
+	f.state.recordSavedBatch()
 	if len(f.deletedIDs) > 0 {
 		f.state.FirstRevision = f.cursor.Revision
 	}

@@ -38,6 +38,13 @@ type sessionSetState struct {
 	LastBatch int64 `json:"last_batch"`
 	// SavedBatch is the last batch that a saved cursor is known to cover. The feed does not repeat its changes.
 	SavedBatch int64 `json:"saved_batch,omitempty"`
+	// SavedRanges holds the first and last number of each of the newest sequences of saved batches, oldest first. A
+	// crash or an error leaves a number between them, whose changes a later batch repeats.
+	SavedRanges [][2]int64 `json:"saved_ranges,omitempty"`
+	// SavingBatch is 0, or the batch that the cursor with LastRevision covers.
+	SavingBatch int64 `json:"saving_batch,omitempty"`
+	// CursorIdentity is set only by release 0.4.0, after it has saved a cursor.
+	CursorIdentity string `json:"cursor_identity,omitempty"`
 	// ClosedBatch is the last batch of which the set is known to have all sessions.
 	ClosedBatch int64 `json:"closed_batch,omitempty"`
 	// The set has the sessions of every cursor with a revision in [FirstRevision, LastRevision].
@@ -90,6 +97,7 @@ func openSessionSet(path string) (*sessionSet, error) {
 		if bucket != nil && json.Unmarshal(bucket.Get(stateKey), &set.state) != nil {
 			return errDamagedSet
 		}
+		set.state.upgradeBatches()
 		return set.addMissingChecksums(transaction)
 	})
 	if err == nil {
