@@ -170,7 +170,7 @@ func TestClosingTTLSizeAndTimesSurviveEveryCopy(t *testing.T) {
 			t.Errorf("the copy has given out epoch %d, expected one far from the original's %d", epoch, writer.Epoch())
 		}
 	}
-	_, err := f.client.DeletePrefix(f.ctx, &client.DeletePrefixRequest{Prefix: "user/"})
+	_, err = f.client.DeletePrefix(f.ctx, &client.DeletePrefixRequest{Prefix: "user/"})
 	requireNoError(t, err)
 	f.runCommand("backup", "restore-sessions", endpoints, "--from", repositoryURL, "--backup=latest", "--prefix=user/")
 	requireCopy(f, "user/")

@@ -250,6 +250,7 @@ func (r *restoration) switchCluster() {
 		*restored = session{id: restored.id}
 	}
 	c.checkEndedEpochs()
+	c.endTTLSuspensions() // The next history must have no commit to a turn of this one.
 	r.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
 	r.operations = nil
 }

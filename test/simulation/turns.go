@@ -248,6 +248,18 @@ func (c *client) endTTLSuspension(sessionID string, head *pb.StatResponse) error
 	return err
 }
 
+func (c *client) endTTLSuspensions() {
+	for _, t := range c.turns {
+		c.waitUntil("the end of the suspension of "+t.id, func() error {
+			head, err := c.statTurn(t)
+			if head.GetTtlMs() == 0 {
+				return err
+			}
+			return c.endTTLSuspension(t.id, head)
+		})
+	}
+}
+
 // waitForExpirations requires that every session with a TTL disappears.
 func (c *client) waitForExpirations() {
 	for _, t := range c.turns {
