@@ -47,7 +47,8 @@ func TestExtractListsNoRemovalThatUndoesFlushedCommits(t *testing.T) {
 		t.Fatalf("extract printed %s; expected no change that the bucket has", output)
 	}
 	// Without the bucket, the lines have no base, and the import applies none.
-	requireErrorText(t, f.importExtraction(f.runCommand(append(arguments, "--without-store")...)), "has not found the state")
+	lines := f.runCommand(append(arguments, "--without-store")...)
+	requireErrorText(t, f.importExtraction(lines), "has not found the state")
 	f.requireMessages("outdated", "question", "later")
 }
 

@@ -34,7 +34,8 @@ func TestRestoredSessionsExpireAfterTheSuspensionAndDelayNoOther(t *testing.T) {
 	restored := queue.candidates[1]
 	view.wallTime = view.wallTime.Add(2 * format.TTLSuspension)
 	manifest.ClockSamples = format.AgeClockSamples(manifest.ClockSamples, format.TTLSuspension.Microseconds()/2)
-	for age, expected := range map[time.Duration]bool{format.TTLSuspension/2 - 1e6: false, format.TTLSuspension / 2: true} {
+	const remaining = format.TTLSuspension / 2
+	for age, expected := range map[time.Duration]bool{remaining - time.Second: false, remaining: true} {
 		if view.manifestAge = age; view.isOldEnough(restored, true) != expected {
 			t.Errorf("isOldEnough = %t at manifestAge %v, expected %t", !expected, age, expected)
 		}

@@ -41,7 +41,8 @@ func (s *sessionSetState) recordSavedBatch() {
 	if last := len(s.SavedRanges) - 1; last >= 0 && s.SavedRanges[last][1] == s.SavingBatch-1 {
 		s.SavedRanges[last][1] = s.SavingBatch
 	} else {
-		s.SavedRanges = append(s.SavedRanges[max(0, last+2-maxSavedRangeCount):], [2]int64{s.SavingBatch, s.SavingBatch})
+		kept := s.SavedRanges[max(0, last+2-maxSavedRangeCount):]
+		s.SavedRanges = append(kept, [2]int64{s.SavingBatch, s.SavingBatch})
 	}
 	s.SavedBatch = s.SavingBatch
 }

@@ -169,7 +169,7 @@ func (w *writer) applyStep(ctx context.Context, c *chunk, head *client.StatRespo
 	}
 	request := newStepRequest(c, getSessionState(head))
 	if head == nil {
-		// Version 0 also matches after a client has deleted the session, so the ID keeps a repetition from recreating it.
+		// Version 0 also matches after a client's delete, so the ID keeps a repetition from recreating the session.
 		request.CommitId = fmt.Sprintf("unflushed-%d", request.OriginalTime)
 	}
 	w.sessionID, w.version = c.sessionID, head.GetVersion()

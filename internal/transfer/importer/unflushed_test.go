@@ -22,7 +22,7 @@ func TestExtractedSessionWithoutBaseIsImportedOnlyWithAPrefix(t *testing.T) {
 	} {
 		source, prefix := newSource("extract", content), fmt.Sprint(index, "/")
 		requireError(t, importWithOptions(t, cluster, Options{}, source), "--continue-sessions")
-		requireError(t, importWithOptions(t, cluster, Options{ContinuesSessions: true}, source), "has not found the state")
+		requireError(t, importWithOptions(t, cluster, Options{ContinuesSessions: true}, source), "not found the state")
 		if err := importWithOptions(t, cluster, Options{Prefix: prefix}, source); err != nil {
 			t.Fatal(err)
 		}
