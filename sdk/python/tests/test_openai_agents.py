@@ -15,6 +15,7 @@ from intercepting_client import InterceptingClient
 from openai.types.responses import ResponseFunctionToolCall, ResponseOutputMessage, ResponseOutputText
 
 import qcommit
+from qcommit._loop_thread import await_coroutine
 from qcommit.openai_agents import QCommitSession
 
 agents.set_tracing_disabled(True)
@@ -313,6 +314,9 @@ async def test_run_does_not_recreate_a_deleted_session(session, endpoints, commi
 
 async def test_cancellation_propagates_after_the_write(endpoints, session_id):
     async def cancel_append():
+        await await_coroutine(cancel_repeatedly(), append.get_loop())
+
+    async def cancel_repeatedly():
         for _ in range(3):
             append.cancel()
             await asyncio.sleep(0)

@@ -13,6 +13,8 @@ import type { WriterFence } from "./writer-fence.js";
 
 const formatVersion = 1;
 const controlPrefix = Buffer.from('["qcommit",');
+/** The ID of the transaction message that `markOrigin` adds. */
+const originId = "qcommit.origin";
 const partSize = 3 << 20;
 const sizeFieldLength = 4;
 
@@ -54,6 +56,21 @@ export function decodeControl(message: Buffer): Control | undefined {
   const [, version, ...control] = JSON.parse(message.toString()) as [string, number, ...Control];
   if (version === formatVersion && ["part", "append", "replace", "transaction"].includes(control[0])) return control;
   throw new Error(`a control message has version ${version} and kind ${control[0]}; a newer SDK wrote it`);
+}
+
+/** Returns a version at which the conversation in `history` already existed, if a run has rewritten it since. */
+export function findOriginVersion({ messages }: History): number | undefined {
+  const control = messages.map(decodeControl).find((entry) => entry?.[1] === originId);
+  return control && Number(control[2]);
+}
+
+/**
+ * Returns the messages that a run adds when it rewrites `history`. A rewrite changes `rewriteVersion` as a recreation
+ * does, and they tell concurrent runs that the conversation continues. `clearSession` and `replaceItems` remove them.
+ */
+export function markOrigin(history: History): string[] {
+  if (history.version === 0 || findOriginVersion(history) !== undefined) return [];
+  return [encodeControl("transaction", originId, String(Math.min(history.rewriteVersion, history.version)))];
 }
 
 function assembleHistory(page: Page): History {

@@ -33,6 +33,11 @@ export function decodeItem(message: Buffer): AgentInputItem | undefined {
   }
 }
 
+/** The runner omits everything before the last compaction item from a model's input. */
+export function isCompaction(item: AgentInputItem | undefined): boolean {
+  return item?.type === "compaction";
+}
+
 function isEncodedBytes(value: unknown): value is Record<typeof bytesKey, string> {
   if (typeof value !== "object" || value === null) return false;
   return bytesKey in value && typeof value[bytesKey] === "string" && Object.keys(value).length === 1;

@@ -7,6 +7,8 @@ import { findPendingCalls, getToolCall, type ToolCall } from "./agent-tool-calls
 /** The views of the open runs by session ID. All session objects of one client share them. */
 type OpenViews = WeakMap<RunContext, Map<string, Set<RunView>>>;
 
+type WriteKind = "append" | "blocked" | "compaction";
+
 const viewsByClient = new WeakMap<object, OpenViews>();
 
 /** The runner stores a model's output only when a run ends or pauses. */
@@ -22,6 +24,8 @@ export class OpenRuns {
   readonly #tokenView: RunView | undefined;
   /** The `resumeToken`, until the first run of the session object has taken it. */
   #unusedToken: string | undefined;
+  /** The views of the runs that have resumed without a token. Each starts at its run's first write, and never compacts. */
+  readonly unidentifiedViews = new WeakMap<RunContext, RunView>();
 
   constructor(
     client: object,
@@ -36,7 +40,12 @@ export class OpenRuns {
 
   addView(runContext: RunContext, view: RunView): void {
     this.#unusedToken = undefined;
+    view.knownRejections = listRejections(runContext);
     this.#getViews(runContext).add(view);
+  }
+
+  listViews(runContext: RunContext): RunView[] {
+    return [...this.#getViews(runContext)];
   }
 
   /**
@@ -71,19 +80,30 @@ export class OpenRuns {
 
   /**
    * Returns whether a request with `runContext` can come from another run than that of `view`, because an application
-   * can resume any RunState in any RunContext. A decision for a stored call shows such a resumption.
+   * can resume any RunState in any RunContext. A decision for a stored call shows such a resumption, and so does a new
+   * rejection. After an approval, the resumed run has stored a result without a receipt.
    */
   isAmbiguous(runContext: RunContext, view: RunView, storedItems: (AgentInputItem | undefined)[]): boolean {
     if (view === this.#tokenView) return false;
+    if ([...listRejections(runContext)].some((rejection) => !view.knownRejections.has(rejection))) return true;
     return !view.isIdentifiedByContext || findDecidedIds(runContext, findPendingCalls(storedItems)).length > 0;
   }
 
-  /** Records that the run of `view` has stored `items`, with which it may have paused or ended. */
-  recordItems(runContext: RunContext, view: RunView, items: AgentInputItem[], isCompaction = false): void {
-    view.recordCalls(items, isCompaction);
+  /**
+   * Records that the run of `view` has stored `items`, with which it may have paused or ended. After the kind "blocked",
+   * the output of a tripped guardrail, its state can run again.
+   */
+  recordItems(runContext: RunContext, view: RunView, items: AgentInputItem[], kind: WriteKind = "append"): void {
+    view.recordCalls(items, kind === "compaction");
+    const hasEnded = kind !== "blocked" && view.pendingCalls.length === 0 && hasModelOutput(items);
+    if (view === this.unidentifiedViews.get(runContext)) {
+      if (hasEnded) this.unidentifiedViews.delete(runContext);
+      return;
+    }
     view.isIdentifiedByContext = view.pendingCalls.length === 0;
+    view.knownRejections = listRejections(runContext);
     const views = this.#getViews(runContext).add(view);
-    if (view.pendingCalls.length === 0 && hasModelOutput(items)) views.delete(view);
+    if (hasEnded) views.delete(view);
   }
 
   #getViews(runContext: RunContext): Set<RunView> {
@@ -92,6 +112,15 @@ export class OpenRuns {
     this.#openViews.set(runContext, viewsBySessionId.set(this.sessionId, views));
     return views;
   }
+}
+
+/** Omits the rejections of shell and patch tools, which their `onApproval` callback can make without a pause. */
+function listRejections(runContext: RunContext): Set<string> {
+  const calls = Object.entries(runContext.toJSON().approvals).flatMap(([toolName, { rejected }]) => {
+    const callIds = Array.isArray(rejected) ? rejected : rejected ? [""] : [];
+    return callIds.map((callId) => ({ toolName, callId, functionTool: false }));
+  });
+  return new Set(calls.filter((call) => runContext.isToolApproved(call) !== false).map((call) => JSON.stringify(call)));
 }
 
 /** Returns the IDs of the approved or rejected `calls`. Unlike `isToolApproved`, `toJSON` covers hosted MCP tools. */

@@ -26,6 +26,12 @@ export function getResultId(item: AgentInputItem | undefined): unknown {
   return item && "callId" in item && resultTypePattern.test(item.type) ? item.callId : undefined;
 }
 
+/** Returns the IDs of the results in `items` whose call is neither in `items` nor in `storedItems`. */
+export function findOrphanResultIds(items: AgentInputItem[], storedItems: AgentInputItem[]): unknown[] {
+  const callIds = new Set<unknown>([...storedItems, ...items].map((item) => getToolCall(item)?.callId));
+  return items.map(getResultId).filter((callId) => callId !== undefined && !callIds.has(callId));
+}
+
 /** Returns the calls of `earlierCalls` and `items` that no result in `items` follows. */
 export function findPendingCalls(items: (AgentInputItem | undefined)[], earlierCalls: ToolCall[] = []): ToolCall[] {
   const pendingCalls = [...earlierCalls];

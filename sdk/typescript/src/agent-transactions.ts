@@ -2,7 +2,7 @@
 import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { type SessionHistoryTransactionArgs, UserError } from "@openai/agents";
-import { decodeControl, encodeControl, isControl } from "./agent-history.js";
+import { decodeControl, encodeControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
 import type { Message } from "./types.js";
 import { getTypeName, validateObject, validateString } from "./validation.js";
@@ -51,8 +51,8 @@ export function applyTransaction(messages: Buffer[], transaction: EncodedTransac
   if (!isDeepStrictEqual(actualItems, expectedItems)) {
     throw new UserError(`the history's suffix no longer matches the expectedSuffix of ${operationName}`);
   }
-  const controls = [...suffix.filter(isControl), encodeControl("transaction", operationId, digest)];
-  return [...messages.slice(0, suffixIndex), ...controls, ...replacement];
+  const keptMessages = [...messages.slice(0, suffixIndex), ...suffix.filter((message) => !decodeItem(message))];
+  return [...keptMessages, encodeControl("transaction", operationId, digest), ...replacement];
 }
 
 /** The digest does not depend on the order of an item's properties. */

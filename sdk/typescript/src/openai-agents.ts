@@ -11,17 +11,20 @@ import {
   type SessionHistoryTransactionArgs,
   type SessionHistoryTransactionAwareSession,
 } from "@openai/agents";
-import { type History, HistoryStore, isControl, type Position } from "./agent-history.js";
-import { decodeItem, encodeItems } from "./agent-items.js";
-import { RunView } from "./agent-run-view.js";
+import { type History, HistoryStore, isControl, markOrigin, type Position } from "./agent-history.js";
+import { decodeItem, encodeItems, isCompaction } from "./agent-items.js";
+import { placeAfterSummary, RunView } from "./agent-run-view.js";
 import { OpenRuns } from "./agent-runs.js";
+import { findOrphanResultIds } from "./agent-tool-calls.js";
 import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
+import { WrappedRuns } from "./agent-wrapped-runs.js";
 import type { QcommitClient } from "./client.js";
+import { fitsInCommit } from "./commit-limits.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
-import { HistoryChangedError, InvalidArgumentError, VersionConflictError } from "./errors.js";
+import { HistoryChangedError, InvalidArgumentError, NotFoundError, VersionConflictError } from "./errors.js";
 import { ItemCache } from "./item-cache.js";
 import { type Schema, validateOptions } from "./options.js";
-import type { Message, WriteOptions } from "./types.js";
+import type { CommitOptions, Message, WriteOptions } from "./types.js";
 import {
   validateClient,
   validateInteger,
@@ -41,6 +44,7 @@ export interface QcommitSessionOptions {
   resumeToken?: string;
 }
 
+const resumeAdvice = "resume a paused run with the option resumeToken from getResumeToken";
 const replaceSchema: Schema<ReplaceOptions> = { expectedVersion: validateInteger };
 const sessionSchema: Schema<QcommitSessionOptions> = { resumeToken: validateString };
 
@@ -49,6 +53,8 @@ interface RunnerCall {
   session: QcommitSession | undefined;
   view: RunView | undefined;
   isRead: boolean;
+  /** The last history that a read has returned. */
+  history?: History;
 }
 
 /** Passes a run's view through `getItems` and `addItems`, which a subclass can override with any parameters. */
@@ -76,6 +82,9 @@ export class QcommitSession
   readonly #itemCache = new ItemCache();
   readonly #store: HistoryStore;
   readonly #runs: OpenRuns;
+  readonly #wrappedRuns = new WrappedRuns();
+  /** The TTL and metadata of the session that `clearSession` has deleted, until the next append. */
+  #deletedSettings: CommitOptions | undefined;
 
   constructor(client: QcommitClient, sessionId: string, options: QcommitSessionOptions = {}) {
     validateClient(client);
@@ -101,7 +110,7 @@ export class QcommitSession
 
   /** Returns the last `limit` items, or all, oldest first. It skips a message that is not a JSON object. */
   getItems(limit?: number, runContext?: RunContext): Promise<AgentInputItem[]>;
-  async getItems(limit = Infinity): Promise<AgentInputItem[]> {
+  async getItems(limit = Infinity, runContext?: RunContext): Promise<AgentInputItem[]> {
     validateLimit("limit", limit);
     if (limit <= 0) return [];
     const call = runnerCalls.getStore();
@@ -112,7 +121,11 @@ export class QcommitSession
         if (history.hasMissingParts && !isWholeSession) continue;
         const items = this.#decodeHistory(history);
         if (items.length < limit && !isWholeSession) continue;
-        if (call?.session === this && call.isRead) call.view ??= RunView.fromHistory(history);
+        if (call?.session === this && call.isRead) {
+          call.view ??= RunView.fromHistory(history);
+          call.history = history;
+        }
+        this.#wrappedRuns.lastView = call?.session === this || runContext ? undefined : RunView.fromHistory(history);
         return items.slice(-limit);
       }
     });
@@ -130,6 +143,7 @@ export class QcommitSession
   ): Promise<{ items: AgentInputItem[]; ownership: object }> {
     const call: RunnerCall = { session: this, view: undefined, isRead: true };
     const items = await runInCall(call, () => this.getItems(undefined, runContext));
+    if (call.history) call.view?.restrictToItems(call.history, items);
     if (runContext && call.view) this.#runs.addView(runContext, call.view);
     return { items, ownership: call.view ?? {} };
   }
@@ -138,20 +152,35 @@ export class QcommitSession
   async addItems(items: AgentInputItem[]): Promise<void> {
     const messages = encodeItems(items);
     if (messages.length === 0) return;
-    const view = this.#findCallerView();
+    const view = this.#findCallerView() ?? this.#wrappedRuns.findAppendView();
+    const hasSummary = items.some(isCompaction);
     await this.#runWrite(view, async () => {
+      // OpenAIResponsesCompactionSession compacts by clearSession and addItems.
+      if (hasSummary && this.#deletedSettings) await this.#fence.commit(this.#sessionId, [], this.#deletedSettings);
+      this.#deletedSettings = undefined;
+      if (view && hasSummary) {
+        const history = await this.#readForWrite(view);
+        const foreignMessages = view.findForeignMessages(history) ?? [];
+        await this.#updateHistory(
+          history,
+          placeAfterSummary([...history.messages, ...messages], foreignMessages),
+          view,
+        );
+        return;
+      }
       const position = await this.#store.writeMessages(messages, { kind: "append", expectedVersion: view?.version });
       view?.recordPosition(position);
     });
   }
 
-  /** Appends the items of a run. It throws `HistoryChangedError` instead of recreating a session that the run has read. */
+  /** Appends the items of a run. It throws `HistoryChangedError` if the conversation that the run has read is gone. */
   async addItemsWithCompactionOwnership(
     items: AgentInputItem[],
     ownership: object | null,
     runContext?: RunContext,
   ): Promise<void> {
-    const view = ownership instanceof RunView ? ownership : runContext && this.#runs.findResumedView(runContext);
+    let view = ownership instanceof RunView ? ownership : runContext && this.#runs.findResumedView(runContext);
+    if (!view && runContext && ownership === null) view = await this.#getUnidentifiedView(runContext, items);
     await runInCall({ session: this, view, isRead: false }, () => this.addItems(items, runContext));
     if (runContext && view) this.#runs.recordItems(runContext, view, items);
   }
@@ -179,15 +208,15 @@ export class QcommitSession
    * object stays in the session.
    */
   popItem(runContext?: RunContext): Promise<AgentInputItem | undefined> {
-    const view = this.#findCallerView(runContext);
+    const view = this.#findRemovalView(runContext);
     return this.#runUpdate(async () => {
       let history = await (view ? this.#readForWrite(view) : this.#store.readHistory(1));
+      this.#checkRemoval(view);
       if (!view && !history.messages.some(decodeItem)) history = await this.#store.readHistory();
       const offset = history.messages.findLastIndex(decodeItem);
       const message = history.messages[offset];
       if (!message) return undefined;
-      const position = await this.#store.updateHistory(history, history.messages.toSpliced(offset, 1));
-      view?.recordRemoval(position);
+      await this.#updateHistory(history, history.messages.toSpliced(offset, 1), view);
       return decodeItem(message);
     });
   }
@@ -197,11 +226,12 @@ export class QcommitSession
    * because a delete would end its epoch.
    */
   async clearSession(runContext?: RunContext): Promise<void> {
-    const view = this.#findCallerView(runContext);
+    const view = this.#findRemovalView(runContext);
     await this.#runWrite(view, async () => {
+      this.#checkRemoval(view);
       const expectedVersion = view?.version;
       let position: Partial<Position> = { version: 0, firstIndex: 0, nextIndex: 0 };
-      if (!this.#fence.hasEpoch(this.#sessionId)) await this.#fence.delete(this.#sessionId, { expectedVersion });
+      if (!this.#fence.hasEpoch(this.#sessionId)) await this.#deleteSession(expectedVersion);
       else position = await this.#store.writeMessages([], { kind: "replace", expectedVersion });
       view?.recordRemoval(position);
     });
@@ -211,7 +241,7 @@ export class QcommitSession
   async replaceItems(items: AgentInputItem[], options: ReplaceOptions = {}): Promise<void> {
     validateOptions(options, replaceSchema);
     const [messages, { expectedVersion }] = [encodeItems(items), options];
-    const view = this.#findCallerView();
+    const view = this.#findRemovalView();
     const replaceMessages = async () => {
       const mode = { kind: "replace", expectedVersion: expectedVersion ?? view?.version } as const;
       if (view && view.version !== mode.expectedVersion) await this.#readForWrite(view);
@@ -228,29 +258,17 @@ export class QcommitSession
    */
   async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const replacement = encodeItems(items);
-    const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
     items = [...items];
     await this.#runUpdate(async () => {
       const history = await this.#store.readHistory();
-      const view = runContext && this.#runs.findView(runContext);
-      if (!view || this.#runs.isAmbiguous(runContext, view, history.messages.map(decodeItem))) {
-        throw this.#createError(
-          "was not compacted, because the request does not identify the items that its run has read. " +
-            "Pass a new RunContext to each run, and resume a paused run with the option resumeToken from getResumeToken. " +
-            "Outside a run, call replaceItems with expectedVersion",
-        );
-      }
-      const foreignMessages = view.findForeignMessages(history);
-      // The runner omits everything before the last compaction item from a model's input, so only one can be stored.
-      if (!foreignMessages || foreignMessages.some((message) => decodeItem(message)?.type === "compaction")) {
-        throw this.#createError("was deleted, truncated or compacted after the read of the compacted history");
-      }
-      const [summary, suffix] = [replacement.slice(0, summaryCount), replacement.slice(summaryCount)];
-      const messages = [...history.messages.filter(isControl), ...summary, ...foreignMessages, ...suffix];
-      view.recordPosition(
-        await this.#store.writeMessages(messages, { kind: "replace", expectedVersion: view.version }),
-      );
-      this.#runs.recordItems(runContext, view, items, true);
+      const { view, foreignMessages } = this.#checkCompaction(history, runContext);
+      const unreadMessages = view.findUnreadMessages(history);
+      const otherMessages = history.messages.filter((message) => !decodeItem(message));
+      const newMessages = placeAfterSummary(replacement, foreignMessages);
+      const messages = [...unreadMessages, ...otherMessages, ...markOrigin(history), ...newMessages];
+      const position = await this.#store.writeMessages(messages, { kind: "replace", expectedVersion: view.version });
+      view.recordCompaction(position, unreadMessages.length, fitsInCommit(messages));
+      if (runContext) this.#runs.recordItems(runContext, view, items, "compaction");
     });
   }
 
@@ -262,16 +280,79 @@ export class QcommitSession
     const mutations = encodedMutations.map(
       (json) => decodeItem(Buffer.from(json)) as unknown as SessionHistoryMutation,
     );
-    await this.#updateMessages((messages) => mutateMessages(messages, mutations), this.#findCallerView());
+    await this.#updateMessages(({ messages }) => mutateMessages(messages, mutations), this.#findRemovalView());
   }
 
   /** Applies a transaction once for its `operationId`, which the session stores until it is cleared or replaced. */
   async applyHistoryTransaction(args: SessionHistoryTransactionArgs, runContext?: RunContext): Promise<void> {
     const transaction = encodeTransaction(args);
     const items = transaction.replacement.flatMap((json) => decodeItem(Buffer.from(json)) ?? []);
-    const view = this.#findCallerView(runContext);
-    await this.#updateMessages((messages) => applyTransaction(messages, transaction), view);
-    if (runContext && view) this.#runs.recordItems(runContext, view, items);
+    let view = this.#findCallerView(runContext);
+    if (!view && runContext) view = await this.#getUnidentifiedView(runContext, items);
+    await this.#updateMessages((history) => {
+      const messages = applyTransaction(history.messages, transaction);
+      if (!view || messages === history.messages) return messages;
+      const originMessages = transaction.expectedSuffix.length > 0 ? markOrigin(history) : [];
+      if (!items.some(isCompaction)) return [...messages, ...originMessages];
+      const { foreignMessages } = this.#checkCompaction(history, runContext);
+      return [...placeAfterSummary(messages, foreignMessages), ...markOrigin(history)];
+    }, view);
+    const kind = transaction.type === "append_items" ? "blocked" : "append";
+    if (runContext && view) this.#runs.recordItems(runContext, view, items, kind);
+  }
+
+  /** Throws unless the run of `runContext` may store a summary. Returns the items that must follow that summary. */
+  #checkCompaction(history: History, runContext: RunContext | undefined): { view: RunView; foreignMessages: Buffer[] } {
+    const view = runContext && this.#runs.findView(runContext);
+    if (!view || this.#runs.isAmbiguous(runContext, view, history.messages.map(decodeItem))) {
+      throw this.#createError(
+        "was not compacted, because the request does not identify the items that its run has read. " +
+          `Pass a new RunContext to each run, and ${resumeAdvice}. Outside a run, call replaceItems with expectedVersion`,
+      );
+    }
+    if (view.isContinuedBy(history)) {
+      view.applyHistory(history);
+      const foreignMessages = view.findForeignMessages(history);
+      if (foreignMessages) return { view, foreignMessages };
+    }
+    throw this.#createError("was deleted, truncated or compacted after the read of the compacted history");
+  }
+
+  /** Returns the view of a run that has resumed without a token. The session must still have what `items` continue. */
+  async #getUnidentifiedView(runContext: RunContext, items: AgentInputItem[]): Promise<RunView> {
+    const knownView = this.#runs.unidentifiedViews.get(runContext);
+    if (knownView) return knownView;
+    const history = await this.#runInOrder(() => this.#store.readHistory());
+    const storedItems = history.messages.flatMap((message) => decodeItem(message) ?? []);
+    const views = this.#runs.listViews(runContext);
+    const mayContinue = views.length > 0 ? views.some((view) => view.isContinuedBy(history)) : storedItems.length > 0;
+    if (!mayContinue || findOrphanResultIds(items, storedItems).length > 0) {
+      throw this.#createError(
+        `lacks the items that the resumed run continues, so its items were not stored. Unless they were deleted, ${resumeAdvice}`,
+      );
+    }
+    const view = RunView.fromHistory(history);
+    this.#runs.unidentifiedViews.set(runContext, view);
+    return view;
+  }
+
+  async #deleteSession(expectedVersion: number | undefined): Promise<void> {
+    const { ttlMs, metadata } = await this.#fence.client.stat(this.#sessionId).catch((error: unknown) => {
+      if (error instanceof NotFoundError) return { ttlMs: undefined, metadata: undefined };
+      throw error;
+    });
+    this.#deletedSettings = ttlMs || metadata ? { ttlMs, metadata } : undefined;
+    await this.#fence.delete(this.#sessionId, { expectedVersion });
+  }
+
+  /** An override that trims the history reads it again first, but a wrapper's summary lacks the items of others. */
+  #checkRemoval(view: RunView | undefined): void {
+    if (!view || view.hasReadAll || !this.#wrappedRuns.hasView(view)) return;
+    throw this.#createError("was changed by another caller after the run's read, so the run removed no item");
+  }
+
+  #findRemovalView(runContext?: RunContext): RunView | undefined {
+    return this.#findCallerView(runContext) ?? this.#wrappedRuns.findRemovalView();
   }
 
   /** Returns the view of the run that calls, either through an override of `getItems` or `addItems`, or by `runContext`. */
@@ -290,20 +371,24 @@ export class QcommitSession
     });
   }
 
-  #updateMessages(update: (messages: Buffer[]) => Message[], view?: RunView): Promise<void> {
+  #updateMessages(update: (history: History) => Message[], view?: RunView): Promise<void> {
     return this.#runUpdate(async () => {
       const history = await this.#readForWrite(view);
-      const messages = update(history.messages);
-      const position = await this.#store.updateHistory(history, messages);
-      if (history.messages.every((message, index) => message === messages[index])) view?.recordPosition(position);
-      else view?.recordRemoval(position);
+      await this.#updateHistory(history, update(history), view);
     });
+  }
+
+  async #updateHistory(history: History, messages: Message[], view: RunView | undefined): Promise<void> {
+    const position = await this.#store.updateHistory(history, messages);
+    if (history.messages.every((message, index) => message === messages[index])) view?.recordPosition(position);
+    else view?.recordRemoval(position, history);
   }
 
   async #readForWrite(view: RunView | undefined): Promise<History> {
     const history = await this.#store.readHistory();
-    if (view && view.version > 0 && history.version === 0) {
-      throw this.#createError("was deleted after the run's read, so the run's items were not stored");
+    if (view && !view.isContinuedBy(history)) {
+      const change = history.version === 0 ? "deleted" : "deleted or truncated";
+      throw this.#createError(`was ${change} after the run's read, so the run's items were not stored`);
     }
     view?.applyHistory(history);
     return history;

@@ -1,6 +1,7 @@
 import type { QcommitClient } from "./client.js";
 import { InvalidArgumentError } from "./errors.js";
 import type { CommitOptions, CommitResult, Message, WriteOptions } from "./types.js";
+import { runAfterUnknownWrite } from "./unknown-writes.js";
 
 /** Sends the writes of one adapter object, each with the epoch that the object has acquired for its session, if any. */
 export class WriterFence {
@@ -26,10 +27,14 @@ export class WriterFence {
   }
 
   commit(sessionId: string, messages: readonly Message[], options: CommitOptions = {}): Promise<CommitResult> {
-    return this.client.commit(sessionId, messages, { ...options, writerEpoch: this.#epochs.get(sessionId) });
+    options = { ...options, writerEpoch: this.#epochs.get(sessionId) };
+    return runAfterUnknownWrite(this.client, sessionId, options, () =>
+      this.client.commit(sessionId, messages, options),
+    );
   }
 
   delete(sessionId: string, options: WriteOptions = {}): Promise<boolean> {
-    return this.client.delete(sessionId, { ...options, writerEpoch: this.#epochs.get(sessionId) });
+    options = { ...options, writerEpoch: this.#epochs.get(sessionId) };
+    return runAfterUnknownWrite(this.client, sessionId, options, () => this.client.delete(sessionId, options));
   }
 }

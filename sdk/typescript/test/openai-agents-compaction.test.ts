@@ -399,8 +399,7 @@ test("refuses the summary of a run whose pending call the runner did not store",
     newClient: "without token",
   });
   await expect(run).rejects.toThrow("resumeToken");
-  const result = expect.objectContaining({ type: "function_call_result" }) as unknown;
-  expect(await session.getItems()).toEqual([otherSummary, result]);
+  expect(await session.getItems()).toEqual([otherSummary]);
 });
 
 describe.each<[string, AgentOutputItem[]]>([

@@ -9,17 +9,19 @@ import base64
 import json
 import secrets
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, Literal
 
 from ._conflicts import MAX_ATTEMPT_COUNT, retry_on_conflict
-from ._errors import HistoryChangedError, NotFoundError, OutcomeUnknownError
+from ._errors import HistoryChangedError, NotFoundError, OutcomeUnknownError, VersionConflictError
 from ._results import CommitResult, ReadPage
 from ._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
 from ._writer_fence import WriterFence
 
 _FORMAT_VERSION = 1
 _CONTROL_PREFIX = b'["qcommit",'
+# The ID of the transaction message with which a run of the TypeScript SDK marks its compaction.
+_ORIGIN_ID = "qcommit.origin"
 _PART_SIZE = 3 << 20
 # Each failed attempt of a write in parts leaves its parts in the session.
 _MAX_PARTS_ATTEMPT_COUNT = 5
@@ -34,6 +36,7 @@ class History:
     def __init__(self, pages: list[ReadPage]) -> None:
         self.version = pages[-1].version if pages else 0
         self.rewrite_version = pages[-1].rewrite_version if pages else 0
+        self.next_index = pages[-1].next_index if pages else 0
         self.stored_count = sum(len(page.messages) for page in pages)
         self.messages: list[bytes] = []
         # For each of `messages`, its index in the session, or that of the message that completed its write.
@@ -52,6 +55,11 @@ class History:
                 else:
                     self.messages.append(message)
                     self.indexes.append(index)
+
+    def find_origin_version(self) -> int | None:
+        """Return a version at which this conversation already existed, if a run has rewritten it since."""
+        controls = (_decode_control(message) for message in self.messages if is_control(message))
+        return next((int(content) for _, write_id, content in controls if write_id == _ORIGIN_ID), None)
 
     def _apply_control(self, message: bytes, index: int) -> None:
         kind, write_id, content = _decode_control(message)
@@ -81,49 +89,45 @@ class HistoryStore:
         self._fence, self._client = fence, fence.client
         self._session_id = session_id
 
-    async def read_history(self, last_count: int | None = None) -> History:
+    async def read_history(self, last_count: int | None = None, expected_version: int | None = None) -> History:
         async def read_pages() -> list[ReadPage]:
             try:
                 return [page async for page in self._client.read_pages(self._session_id, last_count=last_count)]
             except NotFoundError:
                 return []
 
-        return History(await retry_on_conflict(read_pages))
+        history = History(await retry_on_conflict(read_pages))
+        if expected_version not in (None, history.version):
+            error = VersionConflictError(
+                f"expected_version is {expected_version}, but the version is {history.version}"
+            )
+            error.current_version = history.version
+            raise error
+        return history
 
-    async def write_messages(self, messages: list[bytes], kind: WriteKind, expected_version: int | None = None) -> None:
+    async def write_messages(
+        self, messages: list[bytes], kind: WriteKind, expected_version: int | None = None
+    ) -> CommitResult:
         if _fits_in_commit(messages):
             truncate_from = 0 if kind == "replace" else None
-            await self._fence.commit(
+            return await self._fence.commit(
                 self._session_id, messages, expected_version=expected_version, truncate_from=truncate_from
             )
-            return
         content = b"".join(field for message in messages for field in (_SIZE_FIELD.pack(len(message)), message))
         if expected_version is None:
-            await retry_on_conflict(lambda: self._write_parts(content, kind, None), _MAX_PARTS_ATTEMPT_COUNT)
-        else:
-            await self._write_parts(content, kind, expected_version)
+            return await retry_on_conflict(lambda: self._write_parts(content, kind, None), _MAX_PARTS_ATTEMPT_COUNT)
+        return await self._write_parts(content, kind, expected_version)
 
-    async def append_if_exists(self, messages: list[bytes]) -> None:
-        """Raise `NotFoundError` instead of creating the session."""
-
-        async def append_messages() -> None:
-            await self.write_messages(messages, "append", (await self._client.stat(self._session_id)).version)
-
-        await retry_on_conflict(
-            append_messages, MAX_ATTEMPT_COUNT if _fits_in_commit(messages) else _MAX_PARTS_ATTEMPT_COUNT
-        )
-
-    async def remove_message(self, history: History, offset: int) -> None:
+    async def remove_message(self, history: History, offset: int) -> CommitResult:
         """Use a compare-and-swap. `history` must be that of the whole session, unless it is one plain message."""
         suffix = history.messages[offset + 1 :]
         if offset >= history.plain_offset and _fits_in_commit(suffix):
-            await self._fence.commit(
+            return await self._fence.commit(
                 self._session_id, suffix, expected_version=history.version, truncate_from=history.indexes[offset]
             )
-        else:
-            await self.write_messages(history.messages[:offset] + suffix, "replace", history.version)
+        return await self.write_messages(history.messages[:offset] + suffix, "replace", history.version)
 
-    async def _write_parts(self, content: bytes, kind: WriteKind, expected_version: int | None) -> None:
+    async def _write_parts(self, content: bytes, kind: WriteKind, expected_version: int | None) -> CommitResult:
         write_id = secrets.token_hex(16)
         initial_history = await self.read_history(last_count=0)
         if kind == "replace" and expected_version is None:
@@ -136,7 +140,7 @@ class HistoryStore:
                 expected_version = parts[-1].version
         rewrite_version = initial_history.rewrite_version or parts[0].version
         first_index = parts[0].first_index
-        await self._fence.commit(
+        result = await self._fence.commit(
             self._session_id,
             [_encode_control(kind, write_id, len(parts))],
             expected_version=expected_version,
@@ -145,6 +149,7 @@ class HistoryStore:
         # An append without all its parts has no effect, so the check can follow it and no writer can starve it.
         if expected_version is None and not await self._read_write_outcome(write_id, first_index, rewrite_version):
             raise HistoryChangedError(f"session {self._session_id!r} was truncated during a write in parts")
+        return result
 
     async def _read_write_outcome(self, write_id: str, from_index: int, rewrite_version: int) -> bool:
         """Raise only `OutcomeUnknownError`, because any other error would claim that the write had no effect."""
@@ -170,6 +175,10 @@ class HistoryStore:
         return page.rewrite_version == rewrite_version and stat.first_index <= from_index
 
 
+def get_max_attempt_count(messages: Sequence[bytes]) -> int:
+    return MAX_ATTEMPT_COUNT if _fits_in_commit(messages) else _MAX_PARTS_ATTEMPT_COUNT
+
+
 def is_control(message: bytes) -> bool:
     return message.startswith(_CONTROL_PREFIX)
 
@@ -193,5 +202,5 @@ def _split_messages(content: bytes) -> Iterator[bytes]:
         yield content[start:end]
 
 
-def _fits_in_commit(messages: list[bytes]) -> bool:
+def _fits_in_commit(messages: Sequence[bytes]) -> bool:
     return len(messages) <= MAX_MESSAGE_COUNT and sum(map(len, messages)) <= MAX_COMMIT_SIZE

@@ -12,12 +12,16 @@ _MAX_RETRY_DELAY = 0.1
 _T = TypeVar("_T")
 
 
-async def retry_on_conflict(operation: Callable[[], Awaitable[_T]], max_attempt_count: int = MAX_ATTEMPT_COUNT) -> _T:
+async def retry_on_conflict(
+    operation: Callable[[], Awaitable[_T]],
+    max_attempt_count: int = MAX_ATTEMPT_COUNT,
+    conflict_types: tuple[type[Exception], ...] = (VersionConflictError, HistoryChangedError),
+) -> _T:
     """Repeat `operation` while it conflicts with other writers."""
     for attempt_count in range(1, max_attempt_count):
         try:
             return await operation()
-        except (VersionConflictError, HistoryChangedError):
+        except conflict_types:
             await apply_backoff(attempt_count)
     return await operation()
 

@@ -1,10 +1,12 @@
 """The writer epochs of an adapter."""
 
+import functools
 from collections.abc import Sequence
 
 from ._async_client import AsyncClient
 from ._errors import InvalidArgumentError
 from ._results import CommitResult
+from ._unknown_writes import run_after_unknown_write
 
 
 class WriterFence:
@@ -42,16 +44,23 @@ class WriterFence:
         truncate_from: int | None = None,
         trim_before: int | None = None,
         metadata: bytes | None = None,
+        ttl: float | None = None,
     ) -> CommitResult:
-        return await self.client.commit(
+        write = functools.partial(
+            self.client.commit,
             session_id,
             messages,
             expected_version=expected_version,
             truncate_from=truncate_from,
             trim_before=trim_before,
             metadata=metadata,
+            ttl=ttl,
             writer_epoch=self._epochs.get(session_id),
         )
+        return await run_after_unknown_write(self.client, session_id, expected_version, write)
 
-    async def delete(self, session_id: str) -> None:
-        await self.client.delete(session_id, writer_epoch=self._epochs.get(session_id))
+    async def delete(self, session_id: str, expected_version: int | None = None) -> None:
+        write = functools.partial(
+            self.client.delete, session_id, expected_version=expected_version, writer_epoch=self._epochs.get(session_id)
+        )
+        await run_after_unknown_write(self.client, session_id, expected_version, write)

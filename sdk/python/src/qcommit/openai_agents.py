@@ -1,29 +1,33 @@
 """A `Session` for the OpenAI Agents SDK. It needs the `openai-agents` package."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import weakref
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
-from agents import RunContextWrapper, TResponseInputItem
+from agents import TResponseInputItem
 from agents.memory import SessionABC, SessionSettings
 
-from ._agent_history import History, HistoryStore, is_control
+from ._agent_history import History, HistoryStore, get_max_attempt_count, is_control
 from ._agent_items import decode_items, encode_items
+from ._agent_runs import RunView, RunViews, Wrapper, find_answered_call_ids, find_call_ids, is_agent_call, is_run_call
 from ._async_client import AsyncClient
 from ._blocking_client import Client
-from ._cancellation import defer_cancellation
-from ._conflicts import retry_on_conflict
-from ._errors import HistoryChangedError, NotFoundError
-from ._loop_thread import await_coroutine
+from ._cancellation import run_to_completion
+from ._conflicts import MAX_ATTEMPT_COUNT, retry_on_conflict
+from ._errors import HistoryChangedError, NotFoundError, VersionConflictError
 from ._process import get_process
+from ._results import CommitResult
 from ._validation import check_session_id, check_unsigned, create_type_error
 from ._writer_fence import WriterFence
 
 _LOGGER = logging.getLogger("qcommit")
 _T = TypeVar("_T")
+# Gets its `expected_version`. It returns None for a delete, and the history if it has changed nothing.
+_Write = Callable[[int | None], Awaitable[CommitResult | History | None]]
 
 # By event loop, client and session ID.
 _session_locks = weakref.WeakValueDictionary[tuple[asyncio.AbstractEventLoop, AsyncClient, str], asyncio.Lock]()
@@ -32,7 +36,8 @@ _session_locks = weakref.WeakValueDictionary[tuple[asyncio.AbstractEventLoop, As
 class QCommitSession(SessionABC):
     """Stores each item as one JSON message. Event loops, threads and processes can share a session.
 
-    A write that has started ends before its cancellation propagates. The runner passes `wrapper` to identify its run.
+    A write that has started ends before its cancellation propagates. A write of a run raises `HistoryChangedError` if
+    another caller has removed items since the run's read, and a removal also if one has added items.
     """
 
     def __init__(
@@ -54,8 +59,9 @@ class QCommitSession(SessionABC):
         self.session_settings = session_settings
         self._client = client._async_client if isinstance(client, Client) else client
         self._fence = WriterFence(self._client)
-        # The runs that have seen the session exist, and so must not recreate it.
-        self._dependent_runs = weakref.WeakSet[RunContextWrapper[Any]]()
+        self._views = RunViews()
+        # The TTL and metadata of the session that `clear_session` has deleted, until the next append.
+        self._deleted_settings: tuple[float | None, bytes | None] | None = None
 
     @property
     def _store(self) -> HistoryStore:
@@ -68,9 +74,7 @@ class QCommitSession(SessionABC):
         """
         return await self._run_write(lambda: self._fence.acquire_epoch(self.session_id))
 
-    async def get_items(
-        self, limit: int | None = None, *, wrapper: RunContextWrapper[Any] | None = None
-    ) -> list[TResponseInputItem]:
+    async def get_items(self, limit: int | None = None, *, wrapper: Wrapper = None) -> list[TResponseInputItem]:
         """Return the last `limit` items in chronological order. The default is `session_settings.limit`, or all."""
         if limit is None and self.session_settings is not None:
             limit = self.session_settings.limit
@@ -91,77 +95,157 @@ class QCommitSession(SessionABC):
         history = await self._read_history(None, None)
         return self._decode_history(history), history.version
 
-    async def add_items(
-        self, items: list[TResponseInputItem], *, wrapper: RunContextWrapper[Any] | None = None
-    ) -> None:
-        """Append `items` atomically. Raise `HistoryChangedError` if the session was deleted during the run."""
-        if messages := encode_items(items):
-            await self._run_write(lambda: self._append_messages(messages, wrapper))
+    async def add_items(self, items: list[TResponseInputItem], *, wrapper: Wrapper = None) -> None:
+        """Append `items` atomically."""
+        if not (messages := encode_items(items)):
+            return
+        is_run = is_run_call(wrapper)
+        decoded_items = decode_items(messages) if is_run or self._deleted_settings else []
+        has_summary = any(item.get("type") == "compaction" for item in decoded_items)
+        call_ids = find_answered_call_ids(decoded_items)
+        view, is_new_view = self._views.find_append_view(wrapper, bool(call_ids)) if is_run else (None, False)
+
+        async def append_messages() -> None:
+            if view and is_new_view:
+                await self._start_view(view, call_ids)
+            # OpenAIResponsesCompactionSession compacts by clear_session and add_items.
+            if has_summary and self._deleted_settings:
+                ttl, metadata = self._deleted_settings
+                await self._fence.commit(self.session_id, ttl=ttl, metadata=metadata)
+            self._deleted_settings = None
+            if view is None:
+                await self._store.write_messages(messages, "append")
+            elif has_summary and view.next_index == 0:
+                await self._write_in_run(view, lambda version: self._prepend_messages(messages, version), messages)
+            else:
+                write = functools.partial(self._store.write_messages, messages, "append")
+                await self._write_in_run(view, write, messages)
+
+        await self._run_write(append_messages)
 
     async def replace_items(self, items: Sequence[TResponseInputItem], *, expected_version: int | None = None) -> None:
         """Replace the history atomically. Raise `VersionConflictError` if it has another version."""
         messages = encode_items(items)
-        await self._run_write(lambda: self._store.write_messages(messages, "replace", expected_version))
+        write = functools.partial(self._store.write_messages, messages, "replace")
+        await self._run_removal(write, None, messages, expected_version)
 
-    async def pop_item(self, *, wrapper: RunContextWrapper[Any] | None = None) -> TResponseInputItem | None:
+    async def pop_item(self, *, wrapper: Wrapper = None) -> TResponseInputItem | None:
         """Remove and return the last item atomically. A later message that is not a JSON object stays."""
-        # The second lock, on the background loop, keeps the pops of different loops from conflicting.
-        loop = get_process().get_loop_thread().loop
-        remove_item = functools.partial(retry_on_conflict, self._remove_last_item)
-        return await self._run_write(lambda: await_coroutine(self._run_write(remove_item), loop))
+        item: TResponseInputItem | None = None
 
-    async def clear_session(self, *, wrapper: RunContextWrapper[Any] | None = None) -> None:
-        """Delete the session. The runs of this object can add items afterwards, as a compaction does.
+        async def remove_item(expected_version: int | None) -> CommitResult | History:
+            nonlocal item
+            item = None
+            for last_count in (1, None):
+                history = await self._store.read_history(last_count, expected_version)
+                for offset in reversed(range(len(history.messages))):
+                    if (item := decode_items([history.messages[offset]])[0]) is not None:
+                        return await self._store.remove_message(history, offset)
+            return history
+
+        def retry_removal(expected_version: int | None) -> Awaitable[CommitResult | History]:
+            attempt_count = MAX_ATTEMPT_COUNT if expected_version is None else 1
+            return retry_on_conflict(lambda: remove_item(expected_version), attempt_count)
+
+        await self._run_removal(retry_removal, wrapper)
+        return item
+
+    async def clear_session(self, *, wrapper: Wrapper = None) -> None:
+        """Delete the session. Only the run that has deleted it can create it again.
 
         A writer only removes the items, because a delete would end its epoch.
         """
 
-        async def delete_session() -> None:
-            self._dependent_runs.clear()
+        async def delete_session(expected_version: int | None) -> CommitResult | None:
             if self._fence.has_epoch(self.session_id):
-                await self._fence.commit(self.session_id, truncate_from=0)
-            else:
-                await self._client.delete(self.session_id)
+                return await self._store.write_messages([], "replace", expected_version)
+            self._deleted_settings = None
+            with contextlib.suppress(NotFoundError):
+                stat = await self._client.stat(self.session_id)
+                self._deleted_settings = (stat.ttl, stat.metadata) if stat.ttl or stat.metadata else None
+            await self._fence.delete(self.session_id, expected_version)
+            return None
 
-        await self._run_write(delete_session)
+        await self._run_removal(delete_session, wrapper)
 
     def _get_session_lock(self) -> asyncio.Lock:
         return _session_locks.setdefault((asyncio.get_running_loop(), self._client, self.session_id), asyncio.Lock())
 
     async def _run_write(self, write: Callable[[], Awaitable[_T]]) -> _T:
-        """Serialize the running loop's writes to the session, so that none overtakes a pop or a canceled write."""
-        async with self._get_session_lock():
-            return await defer_cancellation(write())
+        """Serialize the client's writes to the session, so that none overtakes a pop or a canceled write."""
 
-    async def _read_history(self, last_count: int | None, wrapper: RunContextWrapper[Any] | None) -> History:
+        async def write_in_background() -> _T:
+            async with self._get_session_lock():
+                return await write()
+
+        # The lock of the caller's loop also orders its reads.
+        async with contextlib.nullcontext() if get_process().is_loop_thread() else self._get_session_lock():
+            return await run_to_completion(write_in_background())
+
+    async def _run_removal(
+        self, remove: _Write, wrapper: Wrapper, messages: Sequence[bytes] = (), expected_version: int | None = None
+    ) -> None:
+        view, is_checked = self._views.find_view(wrapper), is_agent_call(wrapper) and expected_version is None
+
+        async def remove_read_items(version: int | None) -> CommitResult | History | None:
+            if view and view.has_unread_changes:
+                raise self._create_error("was changed by another caller during the run, so the run removed no item")
+            return await remove(version)
+
+        async def remove_items() -> None:
+            if view and is_checked:
+                await self._write_in_run(view, remove_read_items, messages)
+                return
+            result = await remove(expected_version)
+            if view:
+                view.record_write(result)
+
+        await self._run_write(remove_items)
+
+    async def _write_in_run(self, view: RunView, write: _Write, messages: Sequence[bytes]) -> None:
+        """`write` is a compare-and-swap on the version of `view`. The session is read only after a conflict."""
+        is_retry = False
+
+        async def attempt_write() -> None:
+            nonlocal is_retry
+            if is_retry:
+                await self._refresh_view(view)
+            is_retry = True
+            view.record_write(await write(view.version))
+
+        await retry_on_conflict(attempt_write, get_max_attempt_count(messages), (VersionConflictError,))
+
+    async def _refresh_view(self, view: RunView) -> None:
+        history = await self._store.read_history(last_count=0)
+        if view.is_rewritten(history):
+            history = await self._store.read_history()
+            origin_version = history.find_origin_version()
+            if origin_version is None or origin_version > view.version:
+                change = "deleted or truncated" if history.version else "deleted"
+                raise self._create_error(f"was {change} during the run; start a new run")
+        view.apply_history(history)
+
+    async def _start_view(self, view: RunView, call_ids: set[str]) -> None:
+        """The session must still have the tool calls that a resumed run answers."""
+        history = await self._store.read_history(None if call_ids else 0)
+        if missing_ids := call_ids - find_call_ids([item for item in decode_items(history.messages) if item]):
+            raise self._create_error(f"lacks the tool calls {sorted(missing_ids)}, which the resumed run answers")
+        view.apply_history(history)
+        view.has_unread_changes = False
+
+    async def _prepend_messages(self, messages: list[bytes], expected_version: int | None) -> CommitResult:
+        """Keep a summary from hiding the items that others have added since the run has cleared the session."""
+        history = await self._store.read_history(None, expected_version)
+        return await self._store.write_messages(messages + history.messages, "replace", history.version)
+
+    async def _read_history(self, last_count: int | None, wrapper: Wrapper) -> History:
         async with self._get_session_lock():
             history = await self._store.read_history(last_count)
-        if wrapper is not None and history.version > 0:
-            self._dependent_runs.add(wrapper)
+        self._views.record_read(history, wrapper)
         return history
 
-    async def _append_messages(self, messages: list[bytes], wrapper: RunContextWrapper[Any] | None) -> None:
-        if wrapper not in self._dependent_runs:
-            await self._store.write_messages(messages, "append")
-            if wrapper is not None:
-                self._dependent_runs.add(wrapper)
-            return
-        try:
-            await self._store.append_if_exists(messages)
-        except NotFoundError:
-            raise HistoryChangedError(
-                f"session {self.session_id!r} was deleted during the run; start a run with a new RunContextWrapper"
-            ) from None
-
-    async def _remove_last_item(self) -> TResponseInputItem | None:
-        for last_count in (1, None):
-            history = await self._store.read_history(last_count)
-            for offset in reversed(range(len(history.messages))):
-                item: TResponseInputItem | None = decode_items([history.messages[offset]])[0]
-                if item is not None:
-                    await self._store.remove_message(history, offset)
-                    return item
-        return None
+    def _create_error(self, reason: str) -> HistoryChangedError:
+        return HistoryChangedError(f"session {self.session_id!r} {reason}")
 
     def _decode_history(self, history: History) -> list[TResponseInputItem]:
         """Skip the messages that are not JSON objects, as the Agents SDK's own stores do."""

@@ -18,7 +18,7 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
-from .._cancellation import defer_cancellation
+from .._cancellation import run_to_completion
 from .._errors import HistoryChangedError, InvalidArgumentError
 from .._executor import BlockingExecutor, Executor
 from .._process import get_process
@@ -255,8 +255,8 @@ class Operations:
         return await self._run_write(self._store.append_record(thread_id, write))
 
     async def _run_write(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
-        write = self._run_in_background(coroutine)
-        return await (write if isinstance(self._executor, BlockingExecutor) else defer_cancellation(write))
+        is_blocking = isinstance(self._executor, BlockingExecutor)
+        return await (self._run_in_background(coroutine) if is_blocking else run_to_completion(coroutine))
 
     async def _run_in_background(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
         return await self._executor.run_coroutine(coroutine, get_process().get_loop_thread().loop)
