@@ -37,3 +37,23 @@ func TestResumedWatchDetectsReplacement(t *testing.T) {
 		t.Errorf("Watch: error %v; expected ErrInvalidArgument", err)
 	}
 }
+
+func TestWatchDropsQueuedPagesOfDeletedSession(t *testing.T) {
+	_, c := startClient(t, 1, Options{})
+	mustCommit(t, c, newCommit("s", "a"))
+	next, stop := iter.Pull2(c.Watch(t.Context(), &ReadRequest{SessionId: "s"}))
+	defer stop()
+	if _, err, _ := next(); err != nil {
+		t.Fatal(err)
+	}
+	mustCommit(t, c, newCommit("s", "secret"))
+	if _, err := c.Delete(t.Context(), &DeleteRequest{SessionId: "s"}); err != nil {
+		t.Fatal(err)
+	}
+	// These responses follow the end of the subscription on their connection.
+	mustCommit(t, c, newCommit("other", "a"))
+	mustCommit(t, c, newCommit("other", "b"))
+	if page, err, _ := next(); !errors.Is(err, ErrHistoryChanged) {
+		t.Errorf("page = %v, error %v; expected ErrHistoryChanged", page, err)
+	}
+}

@@ -97,6 +97,15 @@ func (s *Subscription) TakePush() (push Push, hasPush, isEnded bool) {
 	return push, true, false
 }
 
+func (s *Subscription) hasEnded() bool {
+	if s == nil {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isEnded
+}
+
 // clearQueueLocked requires s.mutex. It keeps a short array for the next push.
 func (s *Subscription) clearQueueLocked() {
 	if s.pushes = slices.Delete(s.pushes, 0, len(s.pushes)); len(s.releases) > 0 || cap(s.pushes) > 8 {

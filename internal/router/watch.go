@@ -66,6 +66,10 @@ func (r *Router) readForWatch(ctx context.Context, request *pb.ReadRequest) (*pb
 // NextPage waits for the next page, and reports whether it has anything for the caller. The page of a missing session
 // has version 0. There is no page once Position.IsFinished is set.
 func (w *Watch) NextPage(ctx context.Context) (_ *pb.ReadResponse, isNew bool, _ error) {
+	// The queue of an ended subscription can hold messages that were deleted before this call.
+	if w.subscription.hasEnded() {
+		return w.ReadPage(ctx)
+	}
 	for ctx.Err() == nil {
 		page, isNew, isEnded, err := w.TakePushedPage()
 		if page != nil {

@@ -168,7 +168,7 @@ func (r *runner) waitForResults(inCallOrder bool, pendingCount int) {
 			switch expected := r.calls[actual.ID]; {
 			case !isRunning:
 				r.failStep("the driver has exited")
-			case actual.Error != expected.ExpectedError || !slices.Equal(actual.Messages, expected.ExpectedMessages):
+			case actual.Error != expected.ExpectedError || !expected.acceptsMessages(actual.Messages):
 				r.failStep("result = %+v; expected the error %q and the messages %q",
 					actual, expected.ExpectedError, expected.ExpectedMessages)
 			case actual.IsFenced != expected.IsFenced:

@@ -1,6 +1,9 @@
 package sdkconformance
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 type scenario struct {
 	Name string
@@ -93,6 +96,13 @@ type call struct {
 	IsFenced         bool     `json:"-" yaml:"is_fenced"`
 	ExpectedError    string   `json:"-" yaml:"error"`
 	ExpectedMessages []string `json:"-" yaml:"messages"`
+	// OtherMessages has the further results that a race permits.
+	OtherMessages [][]string `json:"-" yaml:"other_messages"`
+}
+
+func (c *call) acceptsMessages(actual []string) bool {
+	isActual := func(expected []string) bool { return slices.Equal(actual, expected) }
+	return isActual(c.ExpectedMessages) || slices.ContainsFunc(c.OtherMessages, isActual)
 }
 
 // scriptedResponse is an error, no response if IsLost, or else the node's own response. The first two have no effect

@@ -129,7 +129,7 @@ func (c *connection) getPushLocked(s *subscription) (_ *pb.Push, isEnded bool) {
 	if lastPage.Version != 0 && bytes.Equal(page.Metadata, lastPage.Metadata) {
 		push.Metadata = nil
 	}
-	return &pb.Push{Read: push}, !response.IsSubscribed
+	return &pb.Push{Read: push}, !response.IsSubscribed && !page.Closed
 }
 
 // readSession answers a read of a session that may be missing.

@@ -57,7 +57,7 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request, _
 		s.writeError(writer, request, denial, 0)
 		return nil
 	}
-	writer.Header().Set("Content-Type", "text/event-stream")
+	writer.Header().Set("Content-Type", "text/event-stream; charset=utf-8")
 	writer.Header().Set("Cache-Control", "no-store, no-transform")
 	writer.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx buffers the events.
 	if request.Method != http.MethodHead {

@@ -30,5 +30,5 @@ func (e *eventStream) encodeChanges(page *pb.WatchPrefixResponse) []byte {
 	if e.encoding == encodingProtobuf {
 		return appendProtobufData(event, page)
 	}
-	return append(messagetext.AppendChanges(event, page), "\n\n"...)
+	return appendEventEnd(messagetext.AppendChanges(event, page), len(event))
 }

@@ -20,6 +20,8 @@ type watchQuery struct {
 	prefix         *pb.WatchPrefixRequest
 	encoding       messageEncoding
 	ticket, cursor string
+	// sendsCommitTimes is the caller's option. The reads also ask for the times, to divide a page between commits.
+	sendsCommitTimes bool
 }
 
 func parseWatchQuery(request *http.Request) (watchQuery, error) {
@@ -48,6 +50,7 @@ func parseWatchQuery(request *http.Request) (watchQuery, error) {
 	if query.prefix != nil {
 		return query, query.applyPrefixCursor(cursor)
 	}
+	query.position.Request.WithCommitTimes = query.sendsCommitTimes || query.encoding != encodingProtobuf
 	if err := backend.ValidateRead(query.position.Request); err != nil {
 		return query, err
 	}
@@ -119,7 +122,7 @@ func (q *watchQuery) setSessionParameter(name, value string) error {
 	case "encoding":
 		return q.setEncoding(value)
 	case "with_commit_times":
-		return parseBoolean(name, value, &read.WithCommitTimes)
+		return parseBoolean(name, value, &q.sendsCommitTimes)
 	case "with_metadata":
 		return parseBoolean(name, value, &read.WithMetadata)
 	case "with_truncations":

@@ -15,8 +15,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// maxEventMessagesSize bounds the encoded messages of an event that has more than one. With the other fields, its line
-// stays below 64 KiB, the default limit of Go's bufio.Scanner.
+// maxEventMessagesSize bounds the encoded messages of an event that has more than one commit. With the other fields,
+// its line stays below 64 KiB, the default limit of Go's bufio.Scanner.
 const maxEventMessagesSize = 62 << 10
 
 // sessionReader executes the reads of an event stream's watch. The next one follows the write of the previous page, so
@@ -120,29 +120,36 @@ func (e *eventStream) sendPage(page *pb.ReadResponse) (err error) {
 
 func (e *eventStream) appendEvents(events []byte, page *pb.ReadResponse) (_ []byte, err error) {
 	for rest := page; rest != nil && err == nil; {
-		page, rest = cutPage(rest, e.encoding)
+		page, rest = e.cutPage(rest)
+		if !e.sendsCommitTimes {
+			page.CommitTimes = nil
+		}
 		events, err = appendPageEvent(events, e.position.Request.SessionId, page, e.encoding)
 	}
 	return events, err
 }
 
-// cutPage returns the part of page that fits into one event, and the remainder or nil.
-func cutPage(page *pb.ReadResponse, encoding messageEncoding) (part, rest *pb.ReadResponse) {
-	if encoding == encodingProtobuf {
+// cutPage returns the whole commits of page that fit into one event, at least one, and the remainder or nil.
+func (e *eventStream) cutPage(page *pb.ReadResponse) (part, rest *pb.ReadResponse) {
+	if e.encoding == encodingProtobuf {
 		return page, nil
 	}
-	size := 0
+	size, commitStart := 0, 0
 	for index, message := range page.Messages {
-		if encoding == encodingBase64 {
+		// The messages of a commit share its time.
+		if index > 0 && index < len(page.CommitTimes) && page.CommitTimes[index] != page.CommitTimes[index-1] {
+			commitStart = index
+		}
+		if e.encoding == encodingBase64 {
 			size += base64.StdEncoding.EncodedLen(len(message)) + len(`"",`)
 		} else {
 			size += len(message) + len(",")
 		}
-		if len(page.CommitTimes) > 0 {
+		if e.sendsCommitTimes {
 			size += len(`"2006-01-02T15:04:05.000000Z",`)
 		}
-		if size > maxEventMessagesSize && index > 0 {
-			return slicePage(page, 0, index), slicePage(page, index, len(page.Messages))
+		if size > maxEventMessagesSize && commitStart > 0 {
+			return slicePage(page, 0, commitStart), slicePage(page, commitStart, len(page.Messages))
 		}
 	}
 	return page, nil
@@ -175,12 +182,5 @@ func appendPageEvent(event []byte, sessionID string, page *pb.ReadResponse, enco
 	if err != nil {
 		return nil, err
 	}
-	// A line break in a message would end the field. In valid JSON it can only be whitespace between tokens.
-	data := event[dataOffset : len(event)-len("\n")]
-	for index, character := range data {
-		if character == '\n' || character == '\r' {
-			data[index] = ' '
-		}
-	}
-	return append(event, '\n'), nil
+	return appendEventEnd(event[:len(event)-len("\n")], dataOffset), nil
 }

@@ -156,6 +156,11 @@ func (b *memoryBackend) Read(ctx context.Context, request *pb.ReadRequest) (resp
 		response.Messages = response.Messages[request.GetFromIndex()-response.FirstIndex:]
 		response.FirstIndex, response.CommitTimes = request.GetFromIndex(), nil
 	}
+	if response != nil && request.WithCommitTimes && response.CommitTimes == nil {
+		for index := range response.Messages {
+			response.CommitTimes = append(response.CommitTimes, int64(index))
+		}
+	}
 	return response, err
 }
 

@@ -160,16 +160,21 @@ func TestEventStreamOfMissingSessionHasCursor(t *testing.T) {
 
 func TestLongHistoryIsSentInShortLines(t *testing.T) {
 	const firstIndex, messageCount = 5, 3000
+	const commitLength = 7
+	commitTimes := make([]int64, messageCount)
+	for index := range commitTimes {
+		commitTimes[index] = int64(index / commitLength)
+	}
 	f := startFixture(t, fixtureOptions{})
 	f.backend.update(func() {
 		f.backend.sessions["a"] = &pb.ReadResponse{
 			Messages:    slices.Repeat([][]byte{[]byte(strings.Repeat("1", 100))}, messageCount),
-			CommitTimes: make([]int64, messageCount), FirstIndex: firstIndex, NextIndex: firstIndex + messageCount,
+			CommitTimes: commitTimes, FirstIndex: firstIndex, NextIndex: firstIndex + messageCount,
 			Version: 9, RewriteVersion: 7,
 		}
 	})
-	for _, encoding := range []string{"json", "base64"} {
-		lines := bufio.NewScanner(f.openEventStream("/v1/watch?session_id=a&encoding=" + encoding))
+	for _, query := range []string{"with_commit_times=true", "with_commit_times=true&encoding=base64", "encoding=json"} {
+		lines := bufio.NewScanner(f.openEventStream("/v1/watch?session_id=a&" + query))
 		for nextIndex, previousLine := firstIndex, ""; nextIndex < firstIndex+messageCount; {
 			if previousLine = lines.Text(); !lines.Scan() {
 				t.Fatalf("the stream ends at index %d with %v", nextIndex, lines.Err())
@@ -186,11 +191,40 @@ func TestLongHistoryIsSentInShortLines(t *testing.T) {
 			endIndex := nextIndex + len(page.Messages)
 			expected := fmt.Sprintf(`"first_index":%d,"next_index":%d,"version":9,"has_more":%t`,
 				nextIndex, endIndex, endIndex < firstIndex+messageCount)
-			if !strings.Contains(data, expected) || len(page.CommitTimes) != len(page.Messages) ||
+			if endIndex < firstIndex+messageCount && len(page.Messages)%commitLength != 0 {
+				t.Fatalf("the event with %q ends inside a commit", previousLine)
+			}
+			expectedTimeCount := len(page.Messages) * strings.Count(query, "with_commit_times")
+			if !strings.Contains(data, expected) || len(page.CommitTimes) != expectedTimeCount ||
 				!strings.HasSuffix(previousLine, fmt.Sprint("-7-", endIndex)) {
 				t.Fatalf("the event with %q lacks %s, its cursor or its commit times", previousLine, expected)
 			}
 			nextIndex = endIndex
 		}
+	}
+}
+
+// Python's HTTP clients decode a text without a charset as Latin-1, and end a line at each of these characters.
+func TestEventHasCharsetAndNoUnicodeLineBreak(t *testing.T) {
+	const text = "é\u0085\u2028\u2029"
+	f := startFixture(t, fixtureOptions{})
+	f.backend.update(func() {
+		f.backend.sessions["a"] = &pb.ReadResponse{
+			Messages: [][]byte{[]byte(`"` + text + `"`)}, NextIndex: 1, Version: 1, RewriteVersion: 1,
+		}
+	})
+	response, err := f.httpClient.Get(f.httpURL + "/v1/watch?session_id=a")
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if contentType := response.Header.Get("Content-Type"); contentType != "text/event-stream; charset=utf-8" {
+		t.Errorf("Content-Type is %q, expected a charset", contentType)
+	}
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() && !strings.HasPrefix(lines.Text(), "data: ") {
+	}
+	var page struct{ Messages []string }
+	requireNoError(t, json.Unmarshal([]byte(strings.TrimPrefix(lines.Text(), "data: ")), &page))
+	if strings.ContainsAny(lines.Text(), text[len("é"):]) || !slices.Equal(page.Messages, []string{text}) {
+		t.Errorf("the event is %q, expected the message %q with escaped line breaks", lines.Text(), text)
 	}
 }

@@ -209,3 +209,23 @@ func TestDeliveryAllocatesNothing(t *testing.T) {
 		t.Errorf("%v allocations per commit, and %d pushes", count, f.hub.GetPushCount())
 	}
 }
+
+// EndAll releases the mutex after each step, at which other tasks can start subscriptions.
+func TestEndAllLeavesNoSubscriptionWithDiscardedPushes(t *testing.T) {
+	f := newFixture(t)
+	for id := range uint64(stepLength) {
+		activateAt(f.addSession(id, 1000), 1)
+	}
+	stepCount := 0
+	f.hub.options.StartSenders = func() {
+		stepCount++
+		activateAt(f.addSession(stepLength, 1000), 1)
+		f.applyAppend("a", 2, nil)
+	}
+	if f.outlet.EndAll(); stepCount != 1 || f.subscriptionCount != 0 {
+		t.Fatalf("%d subscriptions remain after %d steps, expected 0 after 1", f.subscriptionCount, stepCount)
+	}
+	if !activateAt(f.addSession(1, 1000), 2) {
+		t.Error("a subscription after EndAll has not started")
+	}
+}

@@ -48,6 +48,8 @@ type Outlet struct {
 	// The mutex of the hub guards these fields.
 	subscriptions map[uint64]*Subscription
 	isClosed      bool
+	// endingCount is the number of calls that are about to discard the unsent pushes.
+	endingCount int
 
 	mutex  sync.Mutex // guards the fields below; acquired last
 	unsent *Pushes
@@ -78,12 +80,12 @@ type Request struct {
 	Memory capacity.Grant
 }
 
-// add returns a pending subscription, or an ended one after Close. join adds it to its topic.
+// add returns a pending subscription, or an ended one after Close and during EndAll. join adds it to its topic.
 func (o *Outlet) add(request Request, join func(*Subscription)) *Subscription {
 	s := &Subscription{outlet: o, id: request.ID, credit: request.Credit, memory: request.Memory}
 	o.hub.mutex.Lock()
 	defer o.hub.mutex.Unlock()
-	if o.isClosed {
+	if o.isClosed || o.endingCount > 0 {
 		s.state = ended
 		s.memory.Release()
 		return s
@@ -114,7 +116,8 @@ func (o *Outlet) Cancel(id uint64) {
 	}
 }
 
-// EndAll ends every subscription, and discards the pushes that TakePushes has not returned.
+// EndAll ends every subscription, and discards the pushes that TakePushes has not returned. None starts meanwhile,
+// because it would continue after a gap.
 func (o *Outlet) EndAll() { o.endAll(false) }
 
 // Close is EndAll for these and all later subscriptions, without telling the client. It may be called more than once.
@@ -127,6 +130,8 @@ func (o *Outlet) endAll(closes bool) {
 	o.hub.mutex.Lock()
 	defer o.hub.mutex.Unlock()
 	o.isClosed = o.isClosed || closes
+	o.endingCount++
+	defer func() { o.endingCount-- }()
 	subscriptions := slices.Collect(maps.Values(o.subscriptions))
 	o.hub.mutex.Unlock()
 	slices.SortFunc(subscriptions, func(a, b *Subscription) int { return cmp.Compare(a.id, b.id) })

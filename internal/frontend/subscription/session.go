@@ -92,7 +92,8 @@ func (h *Hub) pushToSessionLocked(t *topic, record *session.Record, historyVersi
 			variant := getVariant(position.options, isTruncation)
 			s.pushLocked(firstSerial+uint64(variant), pages.encodePage(record, variant))
 		}
-		if page.Closed || position.remainingCount == 0 {
+		// The client ends the subscription of a closed session, because an end would make it drop its queue.
+		if position.remainingCount == 0 {
 			s.endLocked(true)
 		}
 	}

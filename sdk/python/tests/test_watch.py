@@ -86,6 +86,20 @@ async def test_watch_gets_pushes_until_the_session_is_closed(client, session_id,
         assert [(page.messages, page.closed) async for page in pages] == [([b"b"], False), ([], True)]
 
 
+async def test_watch_drops_the_queued_pages_of_a_deleted_session(client, session_id):
+    await client.commit(session_id, [b"a"])
+    pages = client.watch(session_id)
+    await anext(pages)
+    [subscription] = client._executor.get_dispatcher().subscription_monitor._pool.list_subscriptions()
+    await client.commit(session_id, [b"secret"])
+    await client.delete(session_id)
+    async with asyncio.timeout(30):
+        while subscription.is_active:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+    with pytest.raises(qcommit.HistoryChangedError):
+        await anext(pages)
+
+
 async def test_slow_watcher_catches_up_beyond_its_credit(client, session_id):
     await client.commit(session_id, [b"first"])
     pages = client.watch(session_id)

@@ -38,6 +38,8 @@ export class FramedSubscription implements Subscription {
     const { response } = this;
     this.response = undefined;
     if (response) return response;
+    // The queue of an ended read can hold messages that were deleted before this call.
+    if (!this.source && this.#pages[0]?.read) this.#pages.length = 0;
     if (this.#pages.length > 0 || !this.source) return Promise.resolve(this.#pages.shift());
     this.set.countWaiters(1);
     return new Promise((resolve) => (this.#waiter = resolve));
@@ -48,7 +50,6 @@ export class FramedSubscription implements Subscription {
     else this.#pages.push(page);
   }
 
-  /** The pages that have arrived are still delivered. */
   handleEnd(): void {
     this.source?.connection.subscriptions.delete(this.source.id);
     this.source = undefined;

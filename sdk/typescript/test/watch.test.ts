@@ -1,7 +1,8 @@
 import { expect, test, vi } from "vitest";
 import { HistoryChangedError, NotFoundError, type QcommitClient } from "../src/index.js";
 import { watchPages } from "../src/page-reader.js";
-import { decodeMessages, useCluster } from "./cluster.js";
+import { FramedSubscription } from "../src/subscription-set.js";
+import { decodeMessages, isOverFetch, useCluster } from "./cluster.js";
 
 const cluster = useCluster();
 
@@ -66,4 +67,18 @@ test("does not resume from the cursor of another cluster", async () => {
   const page = await client.read("foreign", { limit: 1 });
   const cursor = client.formatCursor("foreign", { ...page, clusterId: "00000000000000c1" });
   await expect(client.watch("foreign", { cursor }).next()).rejects.toBeInstanceOf(HistoryChangedError);
+});
+
+// An event stream has no queue in the client.
+test.skipIf(isOverFetch)("drops the queued pages of a deleted session", async () => {
+  const handleEnd = vi.spyOn(FramedSubscription.prototype, "handleEnd");
+  const { client } = cluster;
+  await client.commit("queued", ["a"]);
+  const pages = client.watch("queued");
+  await pages.next();
+  await client.commit("queued", ["secret"]);
+  await client.delete("queued");
+  await expect.poll(() => handleEnd.mock.calls.length, { timeout: 20_000 }).toBeGreaterThan(0);
+  handleEnd.mockRestore();
+  await expect(pages.next()).rejects.toThrow(HistoryChangedError);
 });

@@ -77,6 +77,8 @@
         operation: watch
         with_truncations: true
         messages: [a, b, truncate 1, c, d, e, truncate 3, f, closed]
+        # A watcher reads again what was still queued at the end of its subscription.
+        other_messages: [[a, b, truncate 1, c, d, f, closed], [a, b, truncate 1, c, truncate 2, d, f, closed]]
     - wait_for_subscriptions: [1]
     - apply: {truncate_from: 1, messages: [c]}
     - apply: {messages: [d, e]}

@@ -26,13 +26,13 @@ async def _receive_pages(
         yield await executor.execute_call(subscription)
         # The dispatcher differs after a fork, and on another event loop.
         while executor.get_dispatcher() is dispatcher:
+            # The queue of an ended read can hold messages that were deleted before the consumer's call.
+            if not subscription.is_active and (request.HasField("read") or not subscription.pushes):
+                return
+            if not subscription.pushes:
+                await executor.wait_for_push(subscription)
             if subscription.pushes:
                 yield subscription.pushes.popleft()
-            elif subscription.is_active:
-                await executor.wait_for_push(subscription)
-            else:
-                # The repeated request gets a push that has arrived since the first condition.
-                return
     finally:
         subscription.release()
 
