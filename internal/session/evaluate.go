@@ -87,9 +87,6 @@ func (e *Evaluator) EvaluateWrite(
 	if !e.hasAcceptedPredecessors(write) {
 		return EvaluationResult{Refusal: errOutOfOrder}
 	}
-	if err := checkCommitIDTime(write.CommitIDTime, now); err != nil {
-		return EvaluationResult{Refusal: err}
-	}
 	if write.HasCommitID {
 		if result := e.checkCommitID(write, now); !result.IsAccepted() {
 			return result
@@ -162,7 +159,8 @@ func (e *Evaluator) checkCommitID(write Request, now int64) EvaluationResult {
 		expiration.IsExpired = true
 		return EvaluationResult{Refusal: expiration}
 	}
-	return EvaluationResult{}
+	// This refusal says that no attempt had an effect, so it comes last: the clocks may have jumped back since one.
+	return EvaluationResult{Refusal: checkCommitIDTime(write.CommitIDTime, now)}
 }
 
 func (e *Evaluator) findDedupRecord(write Request) (format.DedupRecord, bool, error) {

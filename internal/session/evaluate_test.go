@@ -112,7 +112,11 @@ func TestEvaluationResultsAfterAProposedWrite(t *testing.T) {
 		"expired ID": {write: backend.Write{CommitIDTime: testWatermark}, expected: "outcome_unknown"},
 		"newest ID":  {write: backend.Write{CommitIDTime: lastIDTime}, expected: "accepted as version 9"},
 		"future ID":  {write: backend.Write{CommitIDTime: lastIDTime + 1}, expected: "invalid_argument"},
-		"replay":     {state: fakeState{isReplay: true}, expected: "commit_id_reused after a barrier"},
+		"retry after a backward jump of the clocks": {
+			write:    backend.Write{DedupKey: proposedID, CommitIDTime: lastIDTime + 1},
+			expected: "version 8 after a barrier",
+		},
+		"replay": {state: fakeState{isReplay: true}, expected: "commit_id_reused after a barrier"},
 		"replay by a call that outlasted the window": {
 			fakeState{isReplay: true, writeAge: time.Hour}, backend.Write{FirstSendTime: time.Unix(1, 0)},
 			"outcome_unknown",

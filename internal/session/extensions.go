@@ -11,6 +11,9 @@ import (
 // extensionBlockSize is that of the blocks which the extensions of proposed writes share.
 const extensionBlockSize = 4 << 10
 
+// A session must be able to compare every sequence that a client can have in flight.
+const _ uint = format.MaxSequenceFingerprintCount - backend.MaxPipelinedSequenceCount
+
 // errNotFinalized is not UNAVAILABLE, which SDKs would retry until their timeout.
 var errNotFinalized = backend.NewInvalidArgumentError(
 	"this request needs the cluster's format version 5; %s", backend.FinalizationAdvice)
@@ -36,6 +39,9 @@ func CheckWriter(write *backend.Write, head format.Head, values *format.Extensio
 	case options.WriterEpoch != 0 && options.WriterEpoch != values.WriterEpoch:
 		err = newFencedError(write, head, values)
 	case options.Sequence != 0 && options.Sequence <= values.Sequence:
+		if err = checkRepeatedContent(write, values); err != nil {
+			break
+		}
 		return EvaluationResult{Response: &pb.Response{Id: write.RequestID, Commit: &pb.CommitResponse{
 			Version: head.Version, FirstIndex: head.NextIndex, NextIndex: head.NextIndex,
 			CommitTime: head.GetCommitTime(), Duplicate: true,
@@ -53,6 +59,29 @@ func CheckWriter(write *backend.Write, head format.Head, values *format.Extensio
 	return EvaluationResult{Response: &pb.Response{Id: write.RequestID, Error: err}}
 }
 
+// checkRepeatedContent returns nil if the applied sequence of write is known to have had the content of write.
+func checkRepeatedContent(write *backend.Write, values *format.ExtensionValues) *pb.Error {
+	options, fingerprints := &write.Extensions, &values.Fingerprints
+	fingerprint, isFound := fingerprints.FindFingerprint(values.Sequence - options.Sequence)
+	switch {
+	case isFound && fingerprint == uint32(write.Fingerprint), options.OwnsEpoch && fingerprints.IsEmpty():
+		return nil
+	case !fingerprints.IsRecorded:
+		// A leader of release 0.5.0 has applied the sequence. Its writers must survive the rolling upgrade.
+		return nil
+	case isFound:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
+			"sequence %d was already used for a different request to session %q, which expects %d",
+			options.Sequence, write.SessionID, values.Sequence+1)
+	}
+	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"sequence %d was already used, and session %q, which expects %d, can no longer compare its content; "+
+			"nothing is applied now, and a read shows what is stored",
+		options.Sequence, write.SessionID, values.Sequence+1)
+	err.IsExpired = true
+	return err
+}
+
 func newFencedError(write *backend.Write, head format.Head, values *format.ExtensionValues) *pb.Error {
 	reason := "has another writer"
 	if GetLiveVersion(head) == 0 {
@@ -64,13 +93,19 @@ func newFencedError(write *backend.Write, head format.Head, values *format.Exten
 		write.Extensions.WriterEpoch, write.SessionID, reason)
 }
 
-// ApplyOptions changes values as a commit with options does that CheckWriter has accepted. newEpoch matters only for
-// an acquisition.
-func ApplyOptions(options *backend.ExtensionOptions, newEpoch uint64, values *format.ExtensionValues) {
-	if options.AcquiresWriter {
-		values.WriterEpoch, values.Sequence = newEpoch, 0
-	} else if options.Sequence != 0 {
+// ApplyOptions changes values as the commit write does, which CheckWriter has accepted. newEpoch matters only for an
+// acquisition.
+func ApplyOptions(write *backend.Write, newEpoch uint64, values *format.ExtensionValues) {
+	options := &write.Extensions
+	switch {
+	case options.AcquiresWriter:
+		values.SetWriter(newEpoch)
+	case options.OwnsEpoch:
 		values.Sequence = options.Sequence
+		values.Fingerprints.SkipFingerprint()
+	case options.Sequence != 0:
+		values.Sequence = options.Sequence
+		values.Fingerprints.AddFingerprint(uint32(write.Fingerprint))
 	}
 	if options.TTLMilliseconds != nil {
 		values.TTLMilliseconds = *options.TTLMilliseconds
@@ -85,7 +120,7 @@ func (e *Evaluator) setExtensions(write Request, head format.Head, values *forma
 	if write.IsDelete || !e.mayWriteExtensions(head) {
 		return
 	}
-	ApplyOptions(&write.Extensions, e.getWriterEpoch(write, r.Head.Version), values)
+	ApplyOptions(write.Write, e.getWriterEpoch(write, r.Head.Version), values)
 	countMessages(write, head, r, values)
 	if sizeLimit := values.GetEncodedSizeLimit(); cap(e.extensionBlock) < sizeLimit {
 		e.extensionBlock = make([]byte, 0, max(extensionBlockSize, sizeLimit))

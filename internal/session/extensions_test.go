@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -100,6 +101,60 @@ func TestWriterLifeCycle(t *testing.T) {
 	}
 }
 
+// describeSequence is describeWrite for a commit of one message in epoch 1005.
+func describeSequence(e *Evaluator, sequence uint64, message string, ownsEpoch bool) string {
+	write, _ := backend.PrepareCommit(&pb.CommitRequest{
+		SessionId: "s", Messages: [][]byte{[]byte(message)},
+		WriterEpoch: 1005, Sequence: sequence, OwnsEpoch: ownsEpoch,
+	})
+	description, _ := describeWrite(e, write)
+	return strings.Fields(description)[0]
+}
+
+func TestUsedSequenceNeverSucceedsWithOtherContent(t *testing.T) {
+	const lastSequence = 20
+	stored := format.ExtensionValues{WriterEpoch: 1005}
+	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
+	for sequence := uint64(1); sequence <= lastSequence; sequence++ {
+		describeSequence(e, sequence, fmt.Sprint(sequence), false)
+	}
+	for sequence := uint64(1); sequence <= lastSequence; sequence++ {
+		expected := [2]string{"duplicate", "commit_id_reused"}
+		if sequence <= lastSequence-backend.MaxPipelinedSequenceCount {
+			expected = [2]string{"outcome_unknown", "outcome_unknown"}
+		}
+		for _, ownsEpoch := range []bool{false, true} {
+			actual := [2]string{
+				describeSequence(e, sequence, fmt.Sprint(sequence), ownsEpoch),
+				describeSequence(e, sequence, "other", ownsEpoch),
+			}
+			if actual != expected {
+				t.Errorf("sequence %d with the same and other content: got %q, expected %q", sequence, actual, expected)
+			}
+		}
+	}
+}
+
+func TestOnlyTheOwnerOfAnEpochRepeatsSequencesWithoutFingerprints(t *testing.T) {
+	stored := format.ExtensionValues{WriterEpoch: 1005}
+	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
+	for sequence := uint64(1); sequence <= 20; sequence++ {
+		describeSequence(e, sequence, "a", true)
+	}
+	actual := [2]string{describeSequence(e, 1, "a", true), describeSequence(e, 20, "other", false)}
+	if expected := [2]string{"duplicate", "outcome_unknown"}; actual != expected {
+		t.Errorf("the owner and another caller got %q, expected %q", actual, expected)
+	}
+}
+
+func TestSequenceOfAnEarlierReleaseCanBeRetried(t *testing.T) {
+	stored := format.ExtensionValues{WriterEpoch: 1005, Sequence: 3}
+	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
+	if actual := describeSequence(e, 2, "a", false); actual != "duplicate" {
+		t.Errorf("got %q, expected duplicate", actual)
+	}
+}
+
 func TestExpectedCommitIDRequiresThatCommitToBeTheLast(t *testing.T) {
 	e := NewEvaluator(&extensionState{}, 7)
 	for index, step := range []struct{ commitID, expectedCommitID, expected string }{
@@ -144,7 +199,7 @@ func TestLeaderThatHasMissedTheFinalizationContinuesOnlyExistingExtensions(t *te
 func TestSequenceIsCheaperThanCommitID(t *testing.T) {
 	stored := format.ExtensionValues{WriterEpoch: 1 << 40, Sequence: 1000}
 	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
-	request, r := newAppend(extensionOptions{WriterEpoch: 1 << 40, Sequence: 1001}), new(Record)
+	request, r := newAppend(extensionOptions{WriterEpoch: 1 << 40, Sequence: 1001, OwnsEpoch: true}), new(Record)
 	allocationCount := testing.AllocsPerRun(1000, func() {
 		*r = Record{}
 		if !e.EvaluateWrite(Request{Write: &request}, testCommitTime, testCommitTime, r).IsAccepted() {

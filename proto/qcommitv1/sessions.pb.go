@@ -200,8 +200,11 @@ type CommitRequest struct {
 	// Unless empty, the commit fails with VERSION_CONFLICT unless the session's last commit has this commit_id and is
 	// not flushed yet. It lets conditional commits be pipelined, before their versions are known.
 	ExpectedCommitId string `protobuf:"bytes,15,opt,name=expected_commit_id,json=expectedCommitId,proto3" json:"expected_commit_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only with sequence, and set by the SDKs' writer objects: nobody else uses writer_epoch, and no sequence is ever
+	// sent with two contents. The session then stores no fingerprint of the commit, and accepts a retry at any distance.
+	OwnsEpoch     bool `protobuf:"varint,16,opt,name=owns_epoch,json=ownsEpoch,proto3" json:"owns_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -339,6 +342,13 @@ func (x *CommitRequest) GetExpectedCommitId() string {
 	return ""
 }
 
+func (x *CommitRequest) GetOwnsEpoch() bool {
+	if x != nil {
+		return x.OwnsEpoch
+	}
+	return false
+}
+
 type CommitResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -347,7 +357,8 @@ type CommitResponse struct {
 	CommitTime int64                  `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// Only with acquire_writer.
 	WriterEpoch uint64 `protobuf:"varint,5,opt,name=writer_epoch,json=writerEpoch,proto3" json:"writer_epoch,omitempty"`
-	// The sequence was applied earlier. The other fields describe the session now, and first_index equals next_index.
+	// The sequence was applied earlier, with this content. The other fields describe the session now, and first_index
+	// equals next_index.
 	Duplicate     bool `protobuf:"varint,6,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2985,7 +2996,8 @@ type Error struct {
 	CurrentVersion uint64 `protobuf:"varint,4,opt,name=current_version,json=currentVersion,proto3" json:"current_version,omitempty"`
 	// Set for NOT_LEADER if the node knows the partition.
 	Route *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
-	// Set for an OUTCOME_UNKNOWN that no retry can resolve: commit_id is older than the deduplication window.
+	// Set for an OUTCOME_UNKNOWN that no retry can resolve: commit_id is older than the deduplication window, or
+	// the session no longer has the fingerprint of sequence.
 	IsExpired bool `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	// Set for the TOO_LARGE of a read with size_limit.
 	RequiredSize uint32 `protobuf:"varint,7,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
@@ -3292,7 +3304,7 @@ var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
 const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"\x19qcommit/v1/sessions.proto\x12\n" +
-	"qcommit.v1\"\xdc\x04\n" +
+	"qcommit.v1\"\xfb\x04\n" +
 	"\rCommitRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x1a\n" +
@@ -3311,7 +3323,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x05close\x18\f \x01(\bR\x05close\x12\x1a\n" +
 	"\x06ttl_ms\x18\r \x01(\x04H\x04R\x05ttlMs\x88\x01\x01\x12#\n" +
 	"\roriginal_time\x18\x0e \x01(\x03R\foriginalTime\x12,\n" +
-	"\x12expected_commit_id\x18\x0f \x01(\tR\x10expectedCommitIdB\x13\n" +
+	"\x12expected_commit_id\x18\x0f \x01(\tR\x10expectedCommitId\x12\x1d\n" +
+	"\n" +
+	"owns_epoch\x18\x10 \x01(\bR\townsEpochB\x13\n" +
 	"\x11_expected_versionB\x10\n" +
 	"\x0e_truncate_fromB\x0e\n" +
 	"\f_trim_beforeB\v\n" +
@@ -3614,7 +3628,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x17ERROR_CODE_OUT_OF_ORDER\x10\x0e\x12\x1c\n" +
 	"\x18ERROR_CODE_WRITER_FENCED\x10\x0f\x12\x1d\n" +
 	"\x19ERROR_CODE_SESSION_CLOSED\x10\x10\x12\x1b\n" +
-	"\x17ERROR_CODE_SEQUENCE_GAP\x10\x112\xd0\x04\n" +
+	"\x17ERROR_CODE_SEQUENCE_GAP\x10\x112\xd6\x05\n" +
 	"\bSessions\x12A\n" +
 	"\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x010\x01\x12?\n" +
 	"\x06Commit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n" +
@@ -3623,7 +3637,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04Read\x12\x17.qcommit.v1.ReadRequest\x1a\x18.qcommit.v1.ReadResponse\x129\n" +
 	"\x04Stat\x12\x17.qcommit.v1.StatRequest\x1a\x18.qcommit.v1.StatResponse\x129\n" +
 	"\x04List\x12\x17.qcommit.v1.ListRequest\x1a\x18.qcommit.v1.ListResponse\x12<\n" +
-	"\x05Flush\x12\x18.qcommit.v1.FlushRequest\x1a\x19.qcommit.v1.FlushResponse\x12=\n" +
+	"\x05Flush\x12\x18.qcommit.v1.FlushRequest\x1a\x19.qcommit.v1.FlushResponse\x12A\n" +
+	"\bCommitV3\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12A\n" +
+	"\bDeleteV2\x12\x19.qcommit.v1.DeleteRequest\x1a\x1a.qcommit.v1.DeleteResponse\x12=\n" +
 	"\tGetRoutes\x12\x1c.qcommit.v1.GetRoutesRequest\x1a\x12.qcommit.v1.RoutesB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3"
 
 var (
@@ -3737,18 +3753,22 @@ var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	19, // 51: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
 	21, // 52: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
 	24, // 53: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	37, // 54: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	34, // 55: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	3,  // 56: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	5,  // 57: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	7,  // 58: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
-	11, // 59: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	20, // 60: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	23, // 61: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	25, // 62: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	39, // 63: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	55, // [55:64] is the sub-list for method output_type
-	46, // [46:55] is the sub-list for method input_type
+	2,  // 54: qcommit.v1.Sessions.CommitV3:input_type -> qcommit.v1.CommitRequest
+	4,  // 55: qcommit.v1.Sessions.DeleteV2:input_type -> qcommit.v1.DeleteRequest
+	37, // 56: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	34, // 57: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	3,  // 58: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	5,  // 59: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	7,  // 60: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
+	11, // 61: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	20, // 62: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	23, // 63: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	25, // 64: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	3,  // 65: qcommit.v1.Sessions.CommitV3:output_type -> qcommit.v1.CommitResponse
+	5,  // 66: qcommit.v1.Sessions.DeleteV2:output_type -> qcommit.v1.DeleteResponse
+	39, // 67: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	57, // [57:68] is the sub-list for method output_type
+	46, // [46:57] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name

@@ -29,6 +29,8 @@ const (
 	Sessions_Stat_FullMethodName         = "/qcommit.v1.Sessions/Stat"
 	Sessions_List_FullMethodName         = "/qcommit.v1.Sessions/List"
 	Sessions_Flush_FullMethodName        = "/qcommit.v1.Sessions/Flush"
+	Sessions_CommitV3_FullMethodName     = "/qcommit.v1.Sessions/CommitV3"
+	Sessions_DeleteV2_FullMethodName     = "/qcommit.v1.Sessions/DeleteV2"
 	Sessions_GetRoutes_FullMethodName    = "/qcommit.v1.Sessions/GetRoutes"
 )
 
@@ -49,6 +51,10 @@ type SessionsClient interface {
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	Flush(ctx context.Context, in *FlushRequest, opts ...grpc.CallOption) (*FlushResponse, error)
+	// These replace Commit and Delete if the request has a field of docs/writers.md. A node of 0.4.0 would ignore that
+	// field, but answers these methods with UNIMPLEMENTED.
+	CommitV3(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
+	DeleteV2(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// GetRoutes returns the node's copy of the partition map. It is a hint and may be stale.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error)
 }
@@ -144,6 +150,26 @@ func (c *sessionsClient) Flush(ctx context.Context, in *FlushRequest, opts ...gr
 	return out, nil
 }
 
+func (c *sessionsClient) CommitV3(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CommitResponse)
+	err := c.cc.Invoke(ctx, Sessions_CommitV3_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *sessionsClient) DeleteV2(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteResponse)
+	err := c.cc.Invoke(ctx, Sessions_DeleteV2_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sessionsClient) GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*Routes, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Routes)
@@ -171,6 +197,10 @@ type SessionsServer interface {
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	Flush(context.Context, *FlushRequest) (*FlushResponse, error)
+	// These replace Commit and Delete if the request has a field of docs/writers.md. A node of 0.4.0 would ignore that
+	// field, but answers these methods with UNIMPLEMENTED.
+	CommitV3(context.Context, *CommitRequest) (*CommitResponse, error)
+	DeleteV2(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// GetRoutes returns the node's copy of the partition map. It is a hint and may be stale.
 	GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error)
 	mustEmbedUnimplementedSessionsServer()
@@ -206,6 +236,12 @@ func (UnimplementedSessionsServer) List(context.Context, *ListRequest) (*ListRes
 }
 func (UnimplementedSessionsServer) Flush(context.Context, *FlushRequest) (*FlushResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Flush not implemented")
+}
+func (UnimplementedSessionsServer) CommitV3(context.Context, *CommitRequest) (*CommitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitV3 not implemented")
+}
+func (UnimplementedSessionsServer) DeleteV2(context.Context, *DeleteRequest) (*DeleteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteV2 not implemented")
 }
 func (UnimplementedSessionsServer) GetRoutes(context.Context, *GetRoutesRequest) (*Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
@@ -364,6 +400,42 @@ func _Sessions_Flush_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sessions_CommitV3_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CommitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SessionsServer).CommitV3(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sessions_CommitV3_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SessionsServer).CommitV3(ctx, req.(*CommitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Sessions_DeleteV2_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SessionsServer).DeleteV2(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sessions_DeleteV2_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SessionsServer).DeleteV2(ctx, req.(*DeleteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Sessions_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRoutesRequest)
 	if err := dec(in); err != nil {
@@ -416,6 +488,14 @@ var Sessions_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Flush",
 			Handler:    _Sessions_Flush_Handler,
+		},
+		{
+			MethodName: "CommitV3",
+			Handler:    _Sessions_CommitV3_Handler,
+		},
+		{
+			MethodName: "DeleteV2",
+			Handler:    _Sessions_DeleteV2_Handler,
 		},
 		{
 			MethodName: "GetRoutes",

@@ -64,7 +64,8 @@ func TestWritersOverHTTPAndOnTheCommandLine(t *testing.T) {
 	for index, step := range []struct{ operation, fields, expectedText string }{
 		{"commit", `"writer_epoch":EPOCH,"sequence":2`, `"retry_after_ms":0,"expected_sequence":1}`},
 		{"commit", `"writer_epoch":EPOCH,"sequence":1,"messages":[1]`, `"first_index":0,"next_index":1`},
-		{"commit", `"writer_epoch":EPOCH,"sequence":1,"messages":[2]`, `"duplicate":true`},
+		{"commit", `"writer_epoch":EPOCH,"sequence":1,"messages":[1]`, `"duplicate":true`},
+		{"commit", `"writer_epoch":EPOCH,"sequence":1,"messages":[2]`, "commit_id_reused"},
 		{"commit", `"writer_epoch":0`, "writer_epoch is 0; expected a positive integer"},
 		{"commit", `"sequence":2`, "writer_epoch is missing"},
 		{"commit", `"writer_epoch":EPOCH,"sequence":2,"commit_id":"c"`, "mutually exclusive"},

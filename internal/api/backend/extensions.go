@@ -11,6 +11,10 @@ import (
 // MaxTTL is 10 years.
 const MaxTTL = 3653 * 24 * time.Hour
 
+// MaxPipelinedSequenceCount bounds the incomplete sequences of a caller without OwnsEpoch. A session can compare the
+// content of that many, so each can still be retried.
+const MaxPipelinedSequenceCount = 8
+
 // FinalizationAdvice ends the refusal of ExtensionOptions by a cluster that is not finalized.
 const FinalizationAdvice = "upgrade every node, and run qcommit upgrade finalize"
 
@@ -28,8 +32,8 @@ type ExtensionOptions struct {
 	WriterEpoch, Sequence uint64
 	OriginalTime          int64
 	// TTLMilliseconds is nil to keep the session's TTL, and 0 to remove it.
-	TTLMilliseconds        *uint64
-	AcquiresWriter, Closes bool
+	TTLMilliseconds                   *uint64
+	AcquiresWriter, Closes, OwnsEpoch bool
 }
 
 // GetExtensionOptions accepts nil. The result aliases request.
@@ -40,7 +44,7 @@ func GetExtensionOptions(request *pb.CommitRequest) ExtensionOptions {
 	return ExtensionOptions{
 		WriterEpoch: request.WriterEpoch, Sequence: request.Sequence, OriginalTime: request.OriginalTime,
 		TTLMilliseconds: request.TtlMs, AcquiresWriter: request.AcquireWriter, Closes: request.Close,
-		ExpectedCommitID: request.ExpectedCommitId,
+		ExpectedCommitID: request.ExpectedCommitId, OwnsEpoch: request.OwnsEpoch,
 	}
 }
 
@@ -59,6 +63,8 @@ func ValidateExtensionOptions(request *pb.CommitRequest) *pb.Error {
 	case request.OriginalTime < 0:
 		return NewInvalidArgumentError("original_time is %d microseconds; expected a time after 1970",
 			request.OriginalTime)
+	case request.Sequence == 0 && request.OwnsEpoch:
+		return NewInvalidArgumentError("owns_epoch is set, but sequence is missing")
 	case request.Sequence == 0:
 	case request.AcquireWriter:
 		return NewInvalidArgumentError("sequence (%d) and acquire_writer are mutually exclusive", request.Sequence)

@@ -113,10 +113,10 @@ func (w *Write) setIdentifiers(sessionID, commitID string) *pb.Error {
 // setFingerprint combines contentHash with the operation and its options. Fingerprint is stored in the
 // bucket, so its derivation is part of the storage format.
 func (w *Write) setFingerprint(contentHash uint64) {
-	if !w.HasCommitID {
+	if !w.HasCommitID && w.Extensions.Sequence == 0 {
 		return
 	}
-	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 40), contentHash)
+	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 128), contentHash)
 	for _, option := range [...]*uint64{w.ExpectedVersion, w.TruncateFrom, w.TrimBefore} {
 		if option == nil {
 			input = append(input, 0)

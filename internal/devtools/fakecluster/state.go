@@ -150,7 +150,7 @@ func (s *session) applyCommit(write backend.Write, version uint64) *pb.CommitRes
 	if write.Extensions.AcquiresWriter {
 		response.WriterEpoch = EpochBase + version
 	}
-	evaluation.ApplyOptions(&write.Extensions, response.WriterEpoch, &s.extensions)
+	evaluation.ApplyOptions(&write, response.WriterEpoch, &s.extensions)
 	return response
 }
 

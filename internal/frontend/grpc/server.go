@@ -107,6 +107,8 @@ func (s *Server) describeSessionsService() *grpc.ServiceDesc {
 			{StreamName: "Stat", Handler: newUnaryHandler[pb.StatRequest](s)},
 			{StreamName: "List", Handler: newUnaryHandler[pb.ListRequest](s)},
 			{StreamName: "Flush", Handler: newUnaryHandler[pb.FlushRequest](s)},
+			{StreamName: "CommitV3", Handler: newUnaryHandler[pb.CommitRequest](s)},
+			{StreamName: "DeleteV2", Handler: newUnaryHandler[pb.DeleteRequest](s)},
 			{StreamName: "GetRoutes", Handler: newUnaryHandler[pb.GetRoutesRequest](s)},
 		},
 	}

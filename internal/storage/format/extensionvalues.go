@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The tags that this binary knows. Each value consists of uvarints. docs/bucket-format.md has their layouts.
+// The tags that this binary knows. Each value starts with uvarints. docs/bucket-format.md has their layouts.
 const (
 	sizeTag ExtensionTag = iota + 1
 	writerTag
@@ -15,7 +15,7 @@ const (
 )
 
 // MaxKnownExtensionsSize bounds the encoding of ExtensionValues without unknown tags.
-const MaxKnownExtensionsSize = 5*2 + 7*binary.MaxVarintLen64
+const MaxKnownExtensionsSize = 5*2 + 7*binary.MaxVarintLen64 + maxSequenceFingerprintsSize
 
 // ExtensionValues is the decoded form of Extensions. The zero value is that of a session without any.
 type ExtensionValues struct {
@@ -26,6 +26,8 @@ type ExtensionValues struct {
 	IsClosed                     bool
 	// WriterEpoch is 0 if the session has no writer, and Sequence before the writer's first one.
 	WriterEpoch, Sequence uint64
+	// Fingerprints belongs to Sequence and its predecessors.
+	Fingerprints SequenceFingerprints
 	// TTLMilliseconds is 0 if the session has no TTL.
 	TTLMilliseconds uint64
 	// OriginalTime is 0 unless the last commit was copied from elsewhere. See GetCommitTime.
@@ -38,12 +40,13 @@ type ExtensionValues struct {
 func (e Extensions) Decode() (values ExtensionValues) {
 	for ; e != "" && ExtensionTag(e[0]) <= originalTimeTag; e = e[e.getFieldSize():] {
 		first, remainder := cutUvarint(string(e[2:e.getFieldSize()]))
-		second, _ := cutUvarint(remainder)
+		second, remainder := cutUvarint(remainder)
 		switch ExtensionTag(e[0]) {
 		case sizeTag:
 			values.HasSize, values.CountedBytes, values.UncountedCount = true, first, second
 		case writerTag:
 			values.WriterEpoch, values.Sequence = first, second
+			values.Fingerprints.decode(remainder)
 		case closedTag:
 			values.IsClosed = true
 		case ttlTag:
@@ -97,7 +100,12 @@ func (v *ExtensionValues) AppendEncoding(buffer []byte) []byte {
 		buffer = appendExtension(buffer, sizeTag, v.CountedBytes, v.UncountedCount)
 	}
 	if v.WriterEpoch != 0 {
+		start := len(buffer)
 		buffer = appendExtension(buffer, writerTag, v.WriterEpoch, v.Sequence)
+		if v.Sequence != 0 {
+			buffer = v.Fingerprints.appendEncoding(buffer)
+			buffer[start+1] = byte(len(buffer) - start - 2)
+		}
 	}
 	if v.IsClosed {
 		buffer = appendExtension(buffer, closedTag, 1, 0)
@@ -129,9 +137,14 @@ func appendExtension(buffer []byte, tag ExtensionTag, first, second uint64) []by
 func DecodeCurrentExtensions(head Head, historyVersion uint64) ExtensionValues {
 	values := head.Extensions.Decode()
 	if head.Version <= historyVersion {
-		values.WriterEpoch, values.Sequence = 0, 0
+		values.SetWriter(0)
 	}
 	return values
+}
+
+// SetWriter starts epoch, which has no sequence yet. An epoch of 0 removes the writer.
+func (v *ExtensionValues) SetWriter(epoch uint64) {
+	v.WriterEpoch, v.Sequence, v.Fingerprints = epoch, 0, SequenceFingerprints{}
 }
 
 // GetEpochBase returns the difference between a writer epoch and the version of the commit that has acquired it. No

@@ -54,7 +54,7 @@ ERROR_CODE_SESSION_CLOSED: ErrorCode
 ERROR_CODE_SEQUENCE_GAP: ErrorCode
 
 class CommitRequest(_message.Message):
-    __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload", "metadata", "acquire_writer", "writer_epoch", "sequence", "close", "ttl_ms", "original_time", "expected_commit_id")
+    __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload", "metadata", "acquire_writer", "writer_epoch", "sequence", "close", "ttl_ms", "original_time", "expected_commit_id", "owns_epoch")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     COMMIT_ID_FIELD_NUMBER: _ClassVar[int]
@@ -70,6 +70,7 @@ class CommitRequest(_message.Message):
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     ORIGINAL_TIME_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_COMMIT_ID_FIELD_NUMBER: _ClassVar[int]
+    OWNS_EPOCH_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     messages: _containers.RepeatedScalarFieldContainer[bytes]
     commit_id: str
@@ -85,7 +86,8 @@ class CommitRequest(_message.Message):
     ttl_ms: int
     original_time: int
     expected_commit_id: str
-    def __init__(self, session_id: _Optional[str] = ..., messages: _Optional[_Iterable[bytes]] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., truncate_from: _Optional[int] = ..., trim_before: _Optional[int] = ..., payload: _Optional[bytes] = ..., metadata: _Optional[bytes] = ..., acquire_writer: _Optional[bool] = ..., writer_epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., close: _Optional[bool] = ..., ttl_ms: _Optional[int] = ..., original_time: _Optional[int] = ..., expected_commit_id: _Optional[str] = ...) -> None: ...
+    owns_epoch: bool
+    def __init__(self, session_id: _Optional[str] = ..., messages: _Optional[_Iterable[bytes]] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., truncate_from: _Optional[int] = ..., trim_before: _Optional[int] = ..., payload: _Optional[bytes] = ..., metadata: _Optional[bytes] = ..., acquire_writer: _Optional[bool] = ..., writer_epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., close: _Optional[bool] = ..., ttl_ms: _Optional[int] = ..., original_time: _Optional[int] = ..., expected_commit_id: _Optional[str] = ..., owns_epoch: _Optional[bool] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("version", "first_index", "next_index", "commit_time", "writer_epoch", "duplicate")

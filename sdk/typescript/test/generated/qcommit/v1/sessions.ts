@@ -86,6 +86,11 @@ export interface CommitRequest {
    * not flushed yet. It lets conditional commits be pipelined, before their versions are known.
    */
   expectedCommitId: string;
+  /**
+   * Only with sequence, and set by the SDKs' writer objects: nobody else uses writer_epoch, and no sequence is ever
+   * sent with two contents. The session then stores no fingerprint of the commit, and accepts a retry at any distance.
+   */
+  ownsEpoch: boolean;
 }
 
 export interface CommitResponse {
@@ -95,7 +100,10 @@ export interface CommitResponse {
   commitTime: bigint;
   /** Only with acquire_writer. */
   writerEpoch: bigint;
-  /** The sequence was applied earlier. The other fields describe the session now, and first_index equals next_index. */
+  /**
+   * The sequence was applied earlier, with this content. The other fields describe the session now, and first_index
+   * equals next_index.
+   */
   duplicate: boolean;
 }
 
@@ -524,7 +532,10 @@ export interface Error {
   route:
     | Route
     | undefined;
-  /** Set for an OUTCOME_UNKNOWN that no retry can resolve: commit_id is older than the deduplication window. */
+  /**
+   * Set for an OUTCOME_UNKNOWN that no retry can resolve: commit_id is older than the deduplication window, or
+   * the session no longer has the fingerprint of sequence.
+   */
   isExpired: boolean;
   /** Set for the TOO_LARGE of a read with size_limit. */
   requiredSize: number;
@@ -581,6 +592,7 @@ function createBaseCommitRequest(): CommitRequest {
     ttlMs: undefined,
     originalTime: 0n,
     expectedCommitId: "",
+    ownsEpoch: false,
   };
 }
 
@@ -651,6 +663,9 @@ export const CommitRequest: MessageFns<CommitRequest> = {
     }
     if (message.expectedCommitId !== "") {
       writer.uint32(122).string(message.expectedCommitId);
+    }
+    if (message.ownsEpoch !== false) {
+      writer.uint32(128).bool(message.ownsEpoch);
     }
     return writer;
   },
@@ -786,6 +801,14 @@ export const CommitRequest: MessageFns<CommitRequest> = {
             }
 
             message.expectedCommitId = reader.string();
+            continue;
+          }
+          case 16: {
+            if (tag !== 128) {
+              break;
+            }
+
+            message.ownsEpoch = reader.bool();
             continue;
           }
         }
