@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -33,7 +32,7 @@ type WriterOptions struct {
 type Writer struct{ writer *router.Writer }
 
 // AcquireWriter commits request with AcquireWriter, which fences the session's previous writer. The request needs only
-// a SessionId.
+// a SessionId. A CommitId yields one working writer at most: if it is repeated, the writer fails with ErrWriterFenced.
 func (c *Client) AcquireWriter(ctx context.Context, request *CommitRequest, options WriterOptions) (*Writer, error) {
 	writer, err := c.router.AcquireWriter(ctx, request, router.WriterOptions(options))
 	if err != nil {
@@ -72,7 +71,10 @@ func (w *Writer) Flush(ctx context.Context) error { return w.writer.Flush(ctx) }
 // CloseSession closes the session atomically with its last messages, and then closes the writer.
 func (w *Writer) CloseSession(ctx context.Context, messages ...[]byte) (*CommitResponse, error) {
 	response, err := w.Commit(ctx, &CommitRequest{Messages: messages, Close: true})
-	return response, cmp.Or(err, w.Close(ctx))
+	if err != nil {
+		return nil, err
+	}
+	return response, w.Close(ctx)
 }
 
 // Close makes later appends and commits fail with ErrClosed, and flushes. The session stays open.

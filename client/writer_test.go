@@ -104,6 +104,50 @@ func TestWriterBoundsItsBufferAndOutlivesCanceledWaits(t *testing.T) {
 	}
 }
 
+func TestCloseSessionThatWasNotBufferedCanBeRepeated(t *testing.T) {
+	_, c := startClient(t, 1, Options{})
+	writer := mustAcquireWriter(t, c, "s", WriterOptions{})
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := writer.CloseSession(canceled); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("a canceled CloseSession returned %v, expected unavailable", err)
+	}
+	if _, err := writer.CloseSession(t.Context(), make([]byte, 17<<20)); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a CloseSession with 17 MiB returned %v, expected too_large", err)
+	}
+	if _, err := writer.CloseSession(t.Context(), []byte("a")); err != nil {
+		t.Errorf("the valid CloseSession returned %v, expected a success", err)
+	}
+}
+
+func TestWriterRetriesAnyNumberOfPipelinedCommits(t *testing.T) {
+	const commitCount = 20
+	cluster, c := startClient(t, 1, Options{})
+	writer := mustAcquireWriter(t, c, "s", WriterOptions{MaxInFlightCount: commitCount})
+	isLastApplied := make(chan struct{})
+	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
+		if execute(); request.Commit.GetSequence() == commitCount {
+			cluster.SetInterceptor(nil)
+			close(isLastApplied)
+		}
+		return nil
+	})
+	messages := generateNumbers(commitCount)
+	for _, message := range messages {
+		if err := writer.Append(t.Context(), []byte(message)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	<-isLastApplied
+	cluster.CloseConnections(0)
+	if err := writer.Close(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if stored := readMessages(t, c, &ReadRequest{SessionId: "s"}); !slices.Equal(stored, messages) {
+		t.Errorf("the session has %v, expected each message once and in order", stored)
+	}
+}
+
 func TestFencedRetryOfASequenceHasAnUnknownOutcome(t *testing.T) {
 	cluster, c := startClient(t, 1, Options{})
 	writer := mustAcquireWriter(t, c, "s", WriterOptions{})

@@ -66,7 +66,7 @@ func (r *Router) newValidCommitCall(request *pb.CommitRequest) *call {
 	}
 	commit.SessionId, commit.WriterEpoch, commit.Sequence = request.SessionId, request.WriterEpoch, request.Sequence
 	commit.AcquireWriter, commit.Close = request.AcquireWriter, request.Close
-	commit.ExpectedCommitId = request.ExpectedCommitId
+	commit.ExpectedCommitId, commit.OwnsEpoch = request.ExpectedCommitId, request.OwnsEpoch
 	commit.TtlMs, commit.OriginalTime = clonePointer(request.TtlMs), request.OriginalTime
 	commit.ExpectedVersion = clonePointer(request.ExpectedVersion)
 	commit.TruncateFrom = clonePointer(request.TruncateFrom)

@@ -82,7 +82,7 @@ func (d *dispatcher) advanceLocked(q *queue) {
 func (q *queue) getPrecedingCommitIDs(index int) (commitIDs []string, ok bool) {
 	commitIDs = q.calls[index].request.PrecedingCommitIds // Only a forwarded call has any.
 	if index > 0 && q.calls[index].continuesSequence(q.calls[index-1]) {
-		return commitIDs, true
+		return commitIDs, q.calls[index].commit.OwnsEpoch || index < backend.MaxPipelinedSequenceCount
 	}
 	for _, call := range slices.Backward(q.calls[:index]) {
 		if len(commitIDs) == backend.MaxPrecedingCommitIDCount || call.hasSequence() {

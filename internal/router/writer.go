@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -49,27 +50,6 @@ type Writer struct {
 	isClosed       bool
 }
 
-// AcquireWriter implements client.Client.AcquireWriter.
-func (r *Router) AcquireWriter(ctx context.Context, request *pb.CommitRequest, options WriterOptions) (*Writer, error) {
-	if options.MaxInFlightCount < 0 || options.MaxBufferedBytes < 0 || options.Timeout < 0 {
-		return nil, NewRequestError(backend.NewInvalidArgumentError(
-			"options MaxInFlightCount (%d), MaxBufferedBytes (%d) and Timeout (%v) must not be negative",
-			options.MaxInFlightCount, options.MaxBufferedBytes, options.Timeout))
-	}
-	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, DefaultWriterInFlightCount)
-	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, DefaultWriterBufferedBytes)
-	request = request.CloneVT()
-	request.AcquireWriter = true
-	acquisition, err := r.Commit(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return &Writer{
-		router: r, options: options, sessionID: request.SessionId, acquisition: acquisition,
-		buffer: sched.NewSemaphore(r.dispatcher.runtime, options.MaxBufferedBytes),
-	}, nil
-}
-
 // GetAcquisition returns the response that has the writer's epoch.
 func (w *Writer) GetAcquisition() *pb.CommitResponse { return w.acquisition }
 
@@ -90,7 +70,7 @@ func (w *Writer) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	}
 	request = request.CloneVT()
 	request.SessionId, request.WriterEpoch, request.Sequence = w.sessionID, w.acquisition.WriterEpoch, 1
-	if err := validateCommit(request); err != nil {
+	if err := cmp.Or(validateCommit(request), validateContent(request)); err != nil {
 		return nil, NewRequestError(err)
 	}
 	result := sched.NewFuture[*pb.CommitResponse](w.router.dispatcher.runtime)
@@ -98,6 +78,17 @@ func (w *Writer) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		return nil, err
 	}
 	return waitForBatch(ctx, result)
+}
+
+// validateContent has the checks that other commits leave to the node, whose refusal would fail the writer.
+func validateContent(request *pb.CommitRequest) (err *pb.Error) {
+	if len(request.Metadata) > 0 {
+		_, err = messagetext.ParseMetadata(request.Metadata)
+	}
+	if err == nil && len(request.Payload) > 0 {
+		_, err = backend.PrepareCommit(request)
+	}
+	return err
 }
 
 // addToBuffer adds request or, if that is nil, a copy of messages. After an error it does not call callback.

@@ -74,7 +74,7 @@ func (b *writerBatch) newCall(sequence uint64) *call {
 			SessionId: w.sessionID, WriterEpoch: w.acquisition.WriterEpoch, Messages: b.messages,
 		}
 	}
-	request.Sequence = sequence
+	request.Sequence, request.OwnsEpoch = sequence, true
 	call := w.router.newValidCommitCall(request)
 	call.callback = b.complete
 	if w.options.Timeout > 0 {

@@ -13,8 +13,9 @@
 //	{"id": 2, "messages": ["a"]}
 //	{"id": 3, "error": "outcome_unknown", "is_fenced": true}
 //
-// The operation acquire_writer creates the session's writer object, with timeout_ms as its timeout. The operations
-// append, flush_writer and close_session call its methods, in the order of their lines.
+// The operation acquire_writer creates the session's writer object, with timeout_ms as its timeout, and an optional
+// commit_id. The operations append, commit_metadata (which is message), flush_writer and close_session call its
+// methods, in the order of their lines.
 //
 // The operation watch has the options with_metadata, with_truncations and cursor, and ends with the session. For each
 // page, its messages get "truncate INDEX" and "metadata VALUE" if they apply, the page's messages, and then "closed" if

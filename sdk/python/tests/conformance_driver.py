@@ -14,6 +14,8 @@ writers = {}
 async def call_writer(writer, call):
     if call["operation"] == "append":
         await writer.append(call["message"].encode())
+    elif call["operation"] == "commit_metadata":
+        await writer.commit(metadata=call["message"].encode())
     elif call["operation"] == "flush_writer":
         await writer.flush()
     else:
@@ -51,7 +53,7 @@ async def execute_call(client, call):
     elif call["operation"] == "commit":
         await client.commit(session_id, [call["message"].encode()], **options)
     elif call["operation"] == "acquire_writer":
-        writers[session_id] = await client.acquire_writer(session_id, timeout=timeout)
+        writers[session_id] = await client.acquire_writer(session_id, commit_id=call.get("commit_id"), timeout=timeout)
     else:
         await call_writer(writers[session_id], call)
     return []

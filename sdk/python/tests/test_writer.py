@@ -47,7 +47,7 @@ async def test_writer_batches_small_and_large_appends_in_order(client, session_i
     assert await read_messages(client, session_id) == [b"first", *messages]
     assert writer.acquisition.next_index == 1
     assert (await client.stat(session_id)).sequence < 300
-    with pytest.raises(qcommit.UnavailableError, match="is closed"):
+    with pytest.raises(qcommit.InvalidArgumentError, match="is closed"):
         await writer.append(b"late")
 
 
@@ -56,6 +56,8 @@ async def test_writer_replaces_its_deltas_and_closes(client, session_id):
     await writer.append(b"Hel", b"lo")
     with pytest.raises(TypeError, match=r"messages\[0\]"):
         await writer.append("text")
+    with pytest.raises(qcommit.InvalidArgumentError, match="10 years"):
+        await writer.commit(ttl=3653 * 86400 + 1)
     assert (await writer.commit([b"Hello"], truncate_from=0)).next_index == 1
     await writer.close_session(b"end")
     assert ((page := await client.read(session_id)).messages, page.closed) == ([b"Hello", b"end"], True)

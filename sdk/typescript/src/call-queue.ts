@@ -3,6 +3,8 @@ import type { Connection } from "./connection.js";
 import type { pb } from "./wire.js";
 
 const maxPrecedingCommitIdCount = 16;
+/** Without `ownsEpoch`, a session can compare the content of this many sequences, so each can still be retried. */
+const maxPipelinedSequenceCount = 8;
 
 /**
  * The incomplete writes to one session in call order, or a single read. The writes take effect and
@@ -90,7 +92,9 @@ export class CallQueue {
   /** Returns the commit IDs whose acceptance proves that of all sent calls, or undefined if `call` must wait. */
   #getPrecedingCommitIds(call: Call): string[] | undefined {
     const commitIds: string[] = [];
-    if (this.#sendIndex > 0 && isNextSequence(this.#calls[this.#sendIndex - 1] as Call, call)) return commitIds;
+    if (this.#sendIndex > 0 && isNextSequence(this.#calls[this.#sendIndex - 1] as Call, call)) {
+      return call.operation.commit?.ownsEpoch || this.#sendIndex < maxPipelinedSequenceCount ? commitIds : undefined;
+    }
     for (let index = this.#sendIndex - 1; index >= 0; index--) {
       const { commitId, hasCallerCommitId } = this.#calls[index] as Call;
       if (!commitId || commitIds.length === maxPrecedingCommitIdCount) return undefined;

@@ -38,6 +38,8 @@ export class Call {
   isPipelined = false;
   /** The request of a watch does not count toward the client's limits. */
   isWatch = false;
+  /** The batch of a writer counts toward those limits, but is never refused: the writer's buffer bounds it. */
+  isWriterBatch = false;
   subscription: FramedSubscription | undefined;
   readonly #expectedVersion: number;
   trafficClass: TrafficClass;

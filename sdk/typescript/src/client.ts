@@ -29,6 +29,7 @@ import type * as types from "./types.js";
 import { maxCommitSize, parseListCursor, validateKey, validateSessionId } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
 import { Writer } from "./writer.js";
+import { acquireOwnEpoch } from "./writer-acquisition.js";
 
 const maxHistoryReadCount = 5;
 const writerBatchSize = 64 << 10;
@@ -74,15 +75,20 @@ export class QcommitClient {
 
   /**
    * Starts a new writer of a session, which it creates if that is missing. Every later commit of the previous writer
-   * fails with `WriterFencedError`.
+   * fails with `WriterFencedError`. A `commitId` yields one working writer at most: if it is repeated, the new
+   * writer fails with that error.
    */
   async acquireWriter(sessionId: string, options: types.WriterOptions = {}): Promise<Writer> {
     options = copyOptions(options, writerSchema);
     validateOptions(options, writerSchema);
-    const { messages = [], maxInFlightCount = 4, maxBufferedBytes = 4 << 20, ...commitOptions } = options;
-    const acquisition = await this.commit(sessionId, messages, { ...commitOptions, acquireWriter: true });
-    const batchOptions = { timeoutMs: options.timeoutMs };
-    const sendCommit = (commit: pb.CommitRequest) => this.#transport.execute({ commit }, sessionId, batchOptions);
+    const { maxInFlightCount = 4, maxBufferedBytes = 4 << 20, ...commitOptions } = options;
+    const { acquisition, failure } = await acquireOwnEpoch(this.commit.bind(this, sessionId), commitOptions);
+    const batchOptions = { timeoutMs: options.timeoutMs, isWriterBatch: true };
+    const sendCommit = (commit: pb.CommitRequest) => {
+      // Over HTTP, a node of 0.5.0 refuses the field. One commit in flight can be retried without it.
+      commit.ownsEpoch = this.#transport.canPipeline;
+      return this.#transport.execute({ commit }, sessionId, batchOptions);
+    };
     // Without pipelining, one larger batch carries as much in a round trip.
     const limits = this.#transport.canPipeline
       ? { maxInFlightCount, maxBatchSize: writerBatchSize, maxBufferedBytes }
@@ -91,7 +97,7 @@ export class QcommitClient {
           maxBatchSize: Math.min(maxInFlightCount * writerBatchSize, maxCommitSize),
           maxBufferedBytes,
         };
-    return new Writer(sessionId, acquisition, sendCommit, limits);
+    return new Writer(sessionId, acquisition, sendCommit, limits, failure);
   }
 
   /** Deletes a session, and returns whether it existed. */

@@ -27,5 +27,6 @@ export function createCommitRequest(
     sequence: options.sequence,
     close: options.close,
     ttlMs: options.ttlMs,
+    ownsEpoch: undefined,
   };
 }

@@ -12,7 +12,8 @@ import { type Partition, RoutingTable } from "./routing.js";
 import { FramedSubscription, SubscriptionSet, subscriptionSweepIntervalMs } from "./subscription-set.js";
 import { SweepTimer } from "./sweep-timer.js";
 import { TransientMap } from "./transient-map.js";
-import type { ClientOptions, RequestOptions, WriteOptions } from "./types.js";
+import type { CallOptions } from "./transport.js";
+import type { ClientOptions, RequestOptions } from "./types.js";
 import { createFailure, isBackpressure, isLeaderFailure, pb } from "./wire.js";
 
 /** One periodic sweep replaces a timer per call, and runs only while there are calls. */
@@ -74,12 +75,13 @@ export class Dispatcher {
   execute(
     operation: pb.Operation,
     target: Target,
-    { timeoutMs = this.#timeoutMs, signal, commitId }: WriteOptions,
+    { timeoutMs = this.#timeoutMs, signal, commitId, isWriterBatch = false }: CallOptions,
     subscription?: FramedSubscription,
   ): Promise<pb.Response> {
     return new Promise((resolve, reject) => {
       const call = new Call(operation, target, timeoutMs, signal, resolve, reject);
       call.hasCallerCommitId = commitId !== undefined;
+      call.isWriterBatch = isWriterBatch;
       call.subscription = subscription;
       call.isWatch = subscription !== undefined;
       if (this.#calls.size < maxSharedReadCount || operation.read?.pushCredit) call.shareConnection();

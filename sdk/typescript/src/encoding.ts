@@ -121,6 +121,7 @@ function writeCommit(writer: FieldWriter, request: pb.CommitRequest): void {
   writer.writeInteger(11, request.sequence);
   if (request.close) writer.writeInteger(12, 1);
   writer.writeInteger(13, request.ttlMs);
+  if (request.ownsEpoch) writer.writeInteger(16, 1);
 }
 
 function writeDelete(writer: FieldWriter, request: pb.DeleteRequest): void {

@@ -10,8 +10,8 @@ import { EventStream } from "./event-stream.js";
 import { HttpEndpoint } from "./http-endpoint.js";
 import { InFlightLimit } from "./in-flight-limit.js";
 import { Interruption } from "./interruption.js";
-import type { Subscription, Transport } from "./transport.js";
-import type { ClientOptions, ListOptions, Page, RequestOptions, SessionList, WriteOptions } from "./types.js";
+import type { CallOptions, Subscription, Transport } from "./transport.js";
+import type { ClientOptions, ListOptions, Page, RequestOptions, SessionList } from "./types.js";
 import {
   convertFailure,
   createFailure,
@@ -91,11 +91,12 @@ export class FetchTransport implements Transport {
     return this;
   }
 
-  execute(operation: pb.Operation, key: string, options: WriteOptions, isWatch = false): Promise<StreamResponse> {
+  execute(operation: pb.Operation, key: string, options: CallOptions, isWatch = false): Promise<StreamResponse> {
     const { timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs, signal } = options;
     return new Promise((resolve, reject) => {
       const call = new Call(operation, { sessionId: key, hash: 0n }, timeoutMs, signal, resolve, reject);
       call.isWatch = isWatch;
+      call.isWriterBatch = options.isWriterBatch === true;
       if (this.#limit.isFull) this.#releaseAbandonedCalls();
       this.#limit.admitCall(call);
       const interruption = new Interruption(call.deadline, signal);

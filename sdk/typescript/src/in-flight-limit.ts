@@ -24,7 +24,7 @@ export class InFlightLimit {
     if (this.isClosed) throw call.createInterruptionError(closedReason);
     if (call.signal?.aborted) throw call.createInterruptionError(abortedReason);
     if (call.isWatch) return;
-    if (this.isFull) {
+    if (this.isFull && !call.isWriterBatch) {
       const limits = `maxInFlightCount (${this.#maxCount}) or maxInFlightBytes (${this.#maxBytes})`;
       throw new BufferFullError(`the client is at ${limits}`, 0);
     }

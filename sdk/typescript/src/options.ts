@@ -19,6 +19,8 @@ export const maxListLimit = 10_000;
 /** Bounds a cursor that has a position for each partition. */
 const maxPartitionCursorSize = 1 << 20;
 const maxWaitMs = 60_000;
+/** 10 years. */
+const maxTtlMs = 3653 * 86_400_000;
 
 type Validator = (name: string, value: unknown) => void;
 
@@ -141,7 +143,7 @@ export const writerCommitSchema: Schema<types.WriterCommitOptions> = {
   truncateFrom: validateInteger,
   trimBefore: validateInteger,
   metadata: validateMetadata,
-  ttlMs: validateInteger,
+  ttlMs: (name, value) => validateInteger(name, value, 0, maxTtlMs),
   expectedVersion: validateInteger,
   ...requestSchema,
 };

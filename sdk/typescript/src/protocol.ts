@@ -42,6 +42,7 @@ export interface CommitRequest extends DeleteRequest {
   sequence?: number;
   close?: boolean;
   ttlMs?: number;
+  ownsEpoch?: boolean;
 }
 
 export interface ReadRequest extends Omit<types.ReadOptions, keyof types.RequestOptions> {

@@ -9,6 +9,10 @@ export interface Subscription {
   cancel(): void;
 }
 
+export interface CallOptions extends WriteOptions {
+  isWriterBatch?: boolean;
+}
+
 /** Carries a client's validated requests to the cluster, and retries each until it has a result or a timeout. */
 export interface Transport {
   /** Whether several writes to one session can be in flight together. */
@@ -16,7 +20,7 @@ export interface Transport {
   /** Computes the XXH64 hash of a session ID. */
   hashId(sessionId: string): bigint;
   /** `key` is the ID of the operation's session, or its prefix. */
-  execute(operation: pb.Operation, key: string, options: WriteOptions): Promise<pb.Response>;
+  execute(operation: pb.Operation, key: string, options: CallOptions): Promise<pb.Response>;
   /** Starts a `read` or a `watchPrefix` that may have `pushCredit`. */
   subscribe(operation: pb.Operation, key: string, options: RequestOptions): Subscription;
   list(options: ListOptions): Promise<SessionList>;

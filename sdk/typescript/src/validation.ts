@@ -86,6 +86,19 @@ export function validateMetadata(name: string, value: unknown): void {
   validateSize(name, Buffer.byteLength(value), maxMetadataSize, "bytes");
 }
 
+/** Other commits leave this check to the node, whose refusal would fail a writer. Empty metadata clears it. */
+export function validateJsonMetadata(metadata: Message): void {
+  if (metadata.length === 0) return;
+  try {
+    const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(Buffer.from(metadata));
+    if (JSON.parse(text) === null) throw new Error("it is null");
+    // The parsed value would omit the first of two members with one name.
+    for (const literal of text.match(/"(?:[^"\\]|\\.)*"/g) ?? []) validateText("a string", JSON.parse(literal));
+  } catch (error) {
+    throw new InvalidArgumentError(`metadata is invalid; expected a JSON value other than null: ${String(error)}`);
+  }
+}
+
 export function parseToken(text = ""): string {
   const token = text.trim();
   if (!/^[ -~]*$/.test(token)) throw new InvalidArgumentError("token contains a character other than printable ASCII");

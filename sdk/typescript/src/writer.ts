@@ -1,10 +1,10 @@
 // The writer object of docs/writers.md, whose numbered rules the comments cite.
 import { createCommitRequest } from "./commit-request.js";
-import { OutcomeUnknownError, UnavailableError } from "./errors.js";
+import { InvalidArgumentError, OutcomeUnknownError, UnavailableError } from "./errors.js";
 import { Interruption } from "./interruption.js";
 import { requestSchema, validateOptions, writerCommitSchema } from "./options.js";
 import type { CommitResult, Message, RequestOptions, WriterCommitOptions } from "./types.js";
-import { maxMessageCount } from "./validation.js";
+import { maxMessageCount, validateJsonMetadata } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
 
 /** What a buffered message counts as beyond its size. */
@@ -63,6 +63,8 @@ export class Writer {
   readonly #blocked = new Map<Batch, () => void>();
   #failure: { error: unknown } | undefined;
   #isClosed = false;
+  /** The batch of `closeSession`, unless that call has failed before it entered the buffer. */
+  #closingBatch: Batch | undefined;
 
   /** @internal */
   constructor(
@@ -71,7 +73,10 @@ export class Writer {
     readonly acquisition: CommitResult,
     private readonly sendCommit: (request: pb.CommitRequest) => Promise<pb.Response>,
     private readonly limits: WriterLimits,
-  ) {}
+    failure?: Error,
+  ) {
+    this.#failure = failure && { error: failure };
+  }
 
   get epoch(): number {
     return this.acquisition.writerEpoch as number;
@@ -98,7 +103,7 @@ export class Writer {
   async closeSession(messages: readonly Message[] = [], options: WriterCommitOptions = {}): Promise<CommitResult> {
     const batch = this.#createCommit(messages, options);
     batch.content.close = true;
-    this.#isClosed = true;
+    this.#closingBatch = batch;
     return this.#commitBatch(batch, options);
   }
 
@@ -107,7 +112,11 @@ export class Writer {
     validateOptions(options, requestSchema);
     await runInterruptibly(options, async (interruption) => {
       // An empty append takes its turn behind the calls that wait for space, and joins the last batch.
-      if (this.#blocked.size > 0) await this.#waitForSpace(this.#createAppend([]), interruption);
+      if (this.#blocked.size > 0) {
+        await this.#waitForSpace(this.#createAppend([]), interruption).catch((error: unknown) => {
+          throw this.#failure ? error : createCanceledWaitError(interruption);
+        });
+      }
       const lastBatch = this.#batches.at(-1);
       if (lastBatch) await this.#waitForResult(lastBatch, interruption);
       else if (this.#failure) throw this.#failure.error;
@@ -123,7 +132,7 @@ export class Writer {
 
   #checkOpen(): void {
     if (this.#failure) throw this.#failure.error;
-    if (this.#isClosed) throw new UnavailableError("the writer is closed");
+    if (this.#isClosed || this.#closingBatch) throw new InvalidArgumentError("the writer is closed");
   }
 
   #createAppend(messages: readonly Message[]): Batch {
@@ -133,6 +142,7 @@ export class Writer {
   #createCommit(messages: readonly Message[], options: WriterCommitOptions): Batch {
     validateOptions(options, writerCommitSchema);
     const content = createCommitRequest(this.sessionId, "", messages, options);
+    if (content.metadata !== undefined) validateJsonMetadata(content.metadata);
     this.#checkOpen();
     return new Batch(content, false);
   }
@@ -165,11 +175,13 @@ export class Writer {
 
   /** Rule 3. It resolves once `batch` is in the buffer, and otherwise `batch` has no effect. */
   async #waitForSpace(batch: Batch, interruption: Interruption): Promise<void> {
-    if (interruption.reason === undefined) {
+    // After a failure, nothing would resume the call.
+    if (interruption.reason === undefined && !this.#failure) {
       await interruption.wait(Infinity, new Promise<void>((resolve) => this.#blocked.set(batch, resolve)));
       if (!this.#blocked.delete(batch)) return;
     }
     if (this.#failure) throw this.#failure.error;
+    if (this.#closingBatch === batch) this.#closingBatch = undefined;
     this.#resumeBlockedCalls();
     throw new UnavailableError(`${interruption.reason} before the writer's buffer had space`);
   }
@@ -188,9 +200,7 @@ export class Writer {
   async #waitForResult(batch: Batch, interruption: Interruption): Promise<CommitResult> {
     const isReported = () => !this.#batches.includes(batch);
     if (!isReported()) await interruption.wait(Infinity, new Promise<void>((resolve) => batch.listeners.push(resolve)));
-    if (!batch.outcome || !isReported()) {
-      throw new OutcomeUnknownError(`${interruption.reason}, and the writer continues to send its messages`, "");
-    }
+    if (!batch.outcome || !isReported()) throw createCanceledWaitError(interruption);
     if ("error" in batch.outcome) throw batch.outcome.error;
     return getResult(batch.outcome.response, "commit");
   }
@@ -223,6 +233,10 @@ export class Writer {
     if (!this.#failure) this.#sendBatches();
     this.#resumeBlockedCalls();
   }
+}
+
+function createCanceledWaitError({ reason }: Interruption): OutcomeUnknownError {
+  return new OutcomeUnknownError(`${reason}, and the writer continues to send its messages`, "");
 }
 
 /** Without `timeoutMs`, a wait is bounded by the timeouts of the batches before it. */

@@ -38,10 +38,12 @@ async function executeCall(call, results) {
   await {
     commit: () => client.commit(session, [message], { ...commitOptions, timeoutMs }),
     delete: () => client.delete(session, { ...options, timeoutMs }),
-    acquire_writer: async () => writers.set(session, await client.acquireWriter(session, { timeoutMs })),
+    acquire_writer: async () =>
+      writers.set(session, await client.acquireWriter(session, { commitId: call.commit_id, timeoutMs })),
     watch: () => watchSession(client, call, results),
     watch_prefix: () => watchPrefix(client, call, results),
     append: () => writers.get(session).append([message]),
+    commit_metadata: () => writers.get(session).commit([], { metadata: message }),
     flush_writer: () => writers.get(session).flush(),
     close_session: () => writers.get(session).closeSession([message]),
   }[call.operation]();

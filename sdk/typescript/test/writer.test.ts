@@ -43,9 +43,17 @@ describe("in a cluster", () => {
   test("replaces the deltas by the final message, and closes the session", async () => {
     const writer = await cluster.client.acquireWriter("turn");
     for (const delta of ["Hel", "lo"]) await writer.append([delta]);
+    await expect(writer.commit([], { ttlMs: 3653 * 86_400_000 + 1 })).rejects.toThrow(qcommit.InvalidArgumentError);
     await writer.closeSession(["Hello"], { truncateFrom: 0 });
     expect(await cluster.client.read("turn")).toMatchObject({ messages: [Buffer.from("Hello")], closed: true });
     await expect(writer.append(["!"])).rejects.toThrow("the writer is closed");
+  });
+
+  test("sends its batches while the client is at its in-flight limit", async () => {
+    const client = await cluster.connect({ maxInFlightCount: 1 });
+    const writers = [await client.acquireWriter("limit/0"), await client.acquireWriter("limit/1")];
+    await Promise.all(writers.flatMap((writer) => [writer.append(["a"]), writer.closeSession(["b"])]));
+    for (const index of writers.keys()) expect(await readMessages(`limit/${index}`)).toEqual(["a", "b"]);
   });
 
   test("stops when another client closes the session", async () => {
@@ -149,6 +157,28 @@ describe.skipIf(isOverFetch)("with scripted results", () => {
     expect(await calls).toMatchObject([{ value: { version: 1 } }, { reason }, { reason }, { reason }, { reason }]);
     await expect(writer.close()).rejects.toBe(reason);
     expect(sent).toHaveLength(3);
+  });
+
+  test("fails a close that follows the failure before the waiting calls have resumed", async () => {
+    const { writer, sent } = createWriter(1, 65);
+    await writer.append(["a"]);
+    const blocked = writer.append(["b"]);
+    const reason = new qcommit.SessionClosedError("closed");
+    void sent[0]?.finish(reason);
+    const close = Promise.resolve().then(() => writer.close());
+    expect(await Promise.allSettled([blocked, close])).toMatchObject([{ reason }, { reason }]);
+  });
+
+  test("stays open after a closeSession that was aborted before it had space", async () => {
+    const { writer, sent, getBatches } = createWriter(1, 65);
+    await writer.append(["a"]);
+    await expect(writer.closeSession(["x"], { timeoutMs: 1 })).rejects.toBeInstanceOf(qcommit.UnavailableError);
+    const closing = writer.closeSession(["b"]);
+    await expect(writer.append(["y"])).rejects.toThrow("the writer is closed");
+    await expect(writer.flush({ timeoutMs: 1 })).rejects.toBeInstanceOf(qcommit.OutcomeUnknownError);
+    for (const { finish } of sent) await finish();
+    await closing;
+    expect(getBatches()).toEqual(["1:a", "2:b"]);
   });
 
   test("continues a commit whose caller has stopped waiting", async () => {

@@ -115,7 +115,10 @@ func callWriter(ctx context.Context, sdk *client.Client, c call) (err error) {
 	switch writer := writers[c.Session]; c.Operation {
 	case "acquire_writer":
 		options := client.WriterOptions{Timeout: time.Duration(c.TimeoutMs) * time.Millisecond}
-		writers[c.Session], err = sdk.AcquireWriter(ctx, &client.CommitRequest{SessionId: c.Session}, options)
+		request := &client.CommitRequest{SessionId: c.Session, CommitId: c.CommitID}
+		writers[c.Session], err = sdk.AcquireWriter(ctx, request, options)
+	case "commit_metadata":
+		_, err = writer.Commit(ctx, &client.CommitRequest{Metadata: []byte(c.Message)})
 	case "append":
 		err = writer.Append(ctx, []byte(c.Message))
 	case "flush_writer":

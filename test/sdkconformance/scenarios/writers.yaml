@@ -139,3 +139,65 @@
     - sleep: 500ms
     - run: {operation: flush_writer}
     - expect_traffic: {attempt_count: [0, 0]}
+
+- name: a repeated commit ID yields no second writer of one epoch
+  steps:
+    - run: {operation: acquire_writer, commit_id: job}
+    - run: {operation: append, message: a}
+    - run: {operation: flush_writer}
+    - run: {operation: acquire_writer, commit_id: job}
+    - run: {operation: append, message: b, error: writer_fenced}
+    - run: {operation: flush_writer, error: writer_fenced}
+    - run: {operation: acquire_writer}
+    - run: {operation: append, message: b}
+    - run: {operation: flush_writer}
+    - run: {operation: read, messages: [a, b]}
+
+- name: an acquisition whose commit ID is stored never reports that it had no effect
+  steps:
+    - respond: [{}, {error: permission_denied}]
+    - run: {operation: acquire_writer, commit_id: job, error: outcome_unknown}
+    - run: {operation: acquire_writer, commit_id: job}
+    - run: {operation: append, message: a}
+    - run: {operation: flush_writer}
+    - run: {operation: read, messages: [a]}
+
+- name: a used sequence succeeds only with its content
+  steps:
+    - run: {acquire_writer: true, message: a}
+    - run: {writer_epoch: 1002, sequence: 1, message: b}
+    - run: {writer_epoch: 1002, sequence: 1, message: b}
+    - run: {writer_epoch: 1002, sequence: 1, message: c, error: commit_id_reused}
+    - run: {operation: read, messages: [a, b]}
+
+- name: a ninth sequence waits so that each one in flight can be retried
+  steps:
+    - run: {acquire_writer: true, message: a}
+    - respond: [{is_lost: true, is_applied: true, is_repeated: true}]
+    - start: {writer_epoch: 1002, sequence: 1, message: m1}
+    - start: {writer_epoch: 1002, sequence: 2, message: m2}
+    - start: {writer_epoch: 1002, sequence: 3, message: m3}
+    - start: {writer_epoch: 1002, sequence: 4, message: m4}
+    - start: {writer_epoch: 1002, sequence: 5, message: m5}
+    - start: {writer_epoch: 1002, sequence: 6, message: m6}
+    - start: {writer_epoch: 1002, sequence: 7, message: m7}
+    - start: {writer_epoch: 1002, sequence: 8, message: m8}
+    - start: {writer_epoch: 1002, sequence: 9, message: m9}
+    - wait_for_attempt_count: 9
+    - sleep: 50ms
+    - respond: [{}]
+    - close_connections: 0
+    - wait_for_results: {in_call_order: true}
+    - run: {operation: read, messages: [a, m1, m2, m3, m4, m5, m6, m7, m8, m9]}
+
+- name: an invalid call of a writer fails alone
+  steps:
+    - run: {operation: acquire_writer}
+    - run: {operation: commit_metadata, message: "{", error: invalid_argument}
+    - run: {operation: commit_metadata, message: " null", error: invalid_argument}
+    - run: {operation: commit_metadata, message: "[NaN]", error: invalid_argument}
+    - run: {operation: commit_metadata, message: '{"a": "\ud800", "a": 1}', error: invalid_argument}
+    - run: {operation: commit_metadata, message: '["\ud83d\ude00", "\\ud800", 1e999]'}
+    - run: {operation: close_session, message: a}
+    - run: {operation: append, error: invalid_argument}
+    - expect_traffic: {sequences: [0, 1, 2]}

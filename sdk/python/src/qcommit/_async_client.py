@@ -43,6 +43,7 @@ from ._validation import (
 )
 from ._watch import watch_changes, watch_session
 from ._writer import AsyncWriter
+from ._writer_acquisition import replace_shared_epoch
 from ._writer_buffer import WriterLimits
 from ._writes import add_writer_options, create_commit_call, create_delete_call, create_options
 from .v1 import sessions_pb2 as pb
@@ -137,7 +138,8 @@ class AsyncClient:
     ) -> AsyncWriter:
         """Commit with `acquire_writer`, which fences the session's previous writer, and return the new one.
 
-        `timeout` also bounds each commit of the writer.
+        `timeout` also bounds each commit of the writer. A `commit_id` yields one working writer at most: if it is
+        repeated, the writer fails with `WriterFencedError`.
         """
         limits = WriterLimits(
             check_positive("max_in_flight_count", max_in_flight_count),
@@ -156,7 +158,12 @@ class AsyncClient:
             ttl=ttl,
             timeout=timeout,
         )
-        return AsyncWriter(self._executor, session_id, acquisition, limits)
+        failure = None
+        if commit_id is not None:
+            epoch = acquisition.writer_epoch
+            replacement = self.commit(session_id, acquire_writer=True, writer_epoch=epoch, timeout=timeout)
+            acquisition, failure = await replace_shared_epoch(acquisition, commit_id, replacement)
+        return AsyncWriter(self._executor, session_id, acquisition, limits, failure)
 
     async def delete(
         self,

@@ -123,6 +123,7 @@ class Call:
     # Only a WriterCall changes these.
     writer_epoch = 0
     sequence = 0
+    owns_epoch = False
 
     def __init__(
         self,

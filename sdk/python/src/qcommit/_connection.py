@@ -9,7 +9,7 @@ import os
 import socket
 import ssl
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVarTuple
 
 from google.protobuf.message import DecodeError
 
@@ -18,6 +18,8 @@ from ._errors import create_unavailable_error
 from ._process import Process
 from .v1 import sessions_pb2 as pb
 
+_Arguments = TypeVarTuple("_Arguments")
+
 _MAGIC = b"\xc8QC1"
 _HEADER_SIZE = 4
 # Leaves room for a batch that ends with a page of the largest commit.
@@ -25,6 +27,17 @@ _MAX_RESPONSE_SIZE = 128 << 20
 _RECEIVE_SIZE = 120 << 10
 _TLS_RECORD_SIZE = 16 << 10
 _HANDSHAKE_ADVICE = "the node may have another TLS setting, or be at its connection limit"
+
+
+class _ProtocolError(Exception):
+    """The node has closed the connection, or has sent invalid bytes."""
+
+
+def _is_connection_failure(exception: Exception) -> bool:
+    """An OSError without errno, such as `TimeoutError("...")`, comes from a signal handler."""
+    if isinstance(exception, OSError):
+        return exception.errno is not None
+    return isinstance(exception, (_ProtocolError, UnicodeError, DecodeError))
 
 
 class Connection:
@@ -66,6 +79,8 @@ class Connection:
         self._has_magic = False
         self._is_established = False
         self._is_closed = False
+        # Stays set after an exception, which has then interrupted a change of the owner's state, whatever its type.
+        self._is_in_callback = False
         loop.call_soon(self._run_step, self._connect_socket, candidate)
 
     def is_writable(self) -> bool:
@@ -96,14 +111,22 @@ class Connection:
         if self._is_closed or self._process.is_inherited:
             return
         try:
-            step(*arguments)
-        except (OSError, UnicodeError, DecodeError) as exception:
-            self._report_exception(exception)
+            try:
+                step(*arguments)
+            except Exception as exception:
+                if self._is_in_callback or not _is_connection_failure(exception):
+                    raise
+                self._report_exception(exception)
         except BaseException:
             # Received bytes may be lost, or sent bytes still be in the buffer.
             self.close()
             self._on_interruption()
             raise
+
+    def _run_callback(self, callback: Callable[[*_Arguments], None], *arguments: *_Arguments) -> None:
+        self._is_in_callback = True
+        callback(*arguments)
+        self._is_in_callback = False
 
     def _report_exception(self, exception: Exception) -> None:
         message = f"{self._address}: {exception}"
@@ -114,7 +137,7 @@ class Connection:
 
     def _report_error(self, error: pb.Error) -> None:
         self.close()
-        self._on_failure(self, error)
+        self._run_callback(self._on_failure, self, error)
 
     def _connect_socket(self, candidate: Any) -> None:
         family, socket_type, protocol, _, socket_address = candidate
@@ -164,7 +187,7 @@ class Connection:
             try:
                 sent_size = self._socket.send(data)
             except OSError as error:
-                if error.errno is None:
+                if not _is_connection_failure(error):
                     # A signal handler has raised it, possibly after the bytes were sent.
                     raise
                 # The buffer is full, or the next event of the socket reports why it has failed.
@@ -180,7 +203,7 @@ class Connection:
             del self._output[: self._socket.send(self._output)]
         if not self._output:
             self._loop.remove_writer(self._socket.fileno())
-            self._on_writable()
+            self._run_callback(self._on_writable)
 
     def _receive_data(self) -> None:
         assert self._socket is not None
@@ -189,7 +212,7 @@ class Connection:
         except BlockingIOError:
             return
         if not data:
-            raise ConnectionError("the node closed the connection")
+            raise _ProtocolError("the node closed the connection")
         self.has_new_input = True
         if self._tls is None:
             self._input += data
@@ -213,7 +236,7 @@ class Connection:
     def _take_magic(self) -> bool:
         magic = bytes(self._input[: len(_MAGIC)])
         if not _MAGIC.startswith(magic):
-            raise ConnectionError(f"the response starts with {magic!r}, expected {_MAGIC!r}")
+            raise _ProtocolError(f"the response starts with {magic!r}, expected {_MAGIC!r}")
         if magic == _MAGIC:
             self._has_magic = True
             del self._input[: len(_MAGIC)]
@@ -223,7 +246,7 @@ class Connection:
         while len(self._input) >= _HEADER_SIZE and not self._is_closed:
             size = int.from_bytes(self._input[:_HEADER_SIZE], "little")
             if size > _MAX_RESPONSE_SIZE:
-                raise ConnectionError(f"a frame has {size} bytes; the limit is {_MAX_RESPONSE_SIZE}")
+                raise _ProtocolError(f"a frame has {size} bytes; the limit is {_MAX_RESPONSE_SIZE}")
             end = _HEADER_SIZE + size
             if len(self._input) < end:
                 return
@@ -231,6 +254,6 @@ class Connection:
                 batch = pb.ResponseBatch.FromString(message)  # type: ignore[arg-type]
             del self._input[:end]
             self._is_established = not batch.HasField("error")
-            self._on_batch(self, batch)
+            self._run_callback(self._on_batch, self, batch)
             if not self._is_established:
                 self._report_error(batch.error)

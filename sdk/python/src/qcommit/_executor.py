@@ -1,6 +1,7 @@
 """Passes a caller's requests to a dispatcher, which may run on another thread, and waits for the results."""
 
 import asyncio
+import sys
 import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
@@ -64,6 +65,9 @@ class Executor:
     def get_dispatcher(self) -> Dispatcher:
         """Return the dispatcher that executes the caller's next call."""
         return self.dispatchers.get_dispatcher(self._get_caller_loop())
+
+    def check_caller(self) -> None:
+        """Raise `UnavailableError` if the caller cannot wait for a dispatcher."""
 
     async def wait_for_push(self, subscription: Subscription) -> None:
         """Return at the latest when `subscription` has a push or has ended."""
@@ -132,7 +136,11 @@ class BlockingExecutor(Executor):
             raise
         return future.get_response()
 
+    def check_caller(self) -> None:
+        _get_other_loop_thread()
+
     async def wait_for_push(self, subscription: Subscription) -> None:
+        self.check_caller()
         arrival = threading.Lock()
         arrival.acquire()
         if subscription.set_waiter(arrival.release):
@@ -164,14 +172,19 @@ class BlockingExecutor(Executor):
         return tasks[0].result()
 
     async def close(self) -> None:
-        if get_process().is_loop_thread():
+        if sys.is_finalizing() or get_process().is_loop_thread():
             self.dispatchers.close()
         else:
             await super().close()
 
 
 def _get_other_loop_thread() -> LoopThread:
-    """Return the background thread, unless it would wait for itself."""
+    """Return the background thread, unless it would wait for itself, or can no longer run."""
+    if sys.is_finalizing():
+        raise UnavailableError(
+            "the request was not sent: the interpreter is shutting down, and has stopped the SDK's I/O thread; "
+            "close the generator or object explicitly"
+        )
     loop_thread = get_process().get_loop_thread()
     if loop_thread.is_current_thread():
         raise UnavailableError(

@@ -8,6 +8,8 @@ from ._stream import Stream
 from .v1 import sessions_pb2 as pb
 
 _MAX_PRECEDING_COMMIT_ID_COUNT = 16
+# Without owns_epoch, a session can compare the content of this many sequences, so each can still be retried.
+_MAX_PIPELINED_SEQUENCE_COUNT = 8
 
 
 class CallQueue:
@@ -100,7 +102,8 @@ class CallQueue:
         for preceding in reversed(self._sent_calls):
             if preceding.sequence:
                 is_next = (call.writer_epoch, call.sequence) == (preceding.writer_epoch, preceding.sequence + 1)
-                return is_next and not commit_ids
+                is_in_window = call.owns_epoch or len(self._sent_calls) < _MAX_PIPELINED_SEQUENCE_COUNT
+                return is_next and is_in_window and not commit_ids
             if len(commit_ids) == _MAX_PRECEDING_COMMIT_ID_COUNT:
                 return False
             commit_ids.append(preceding.commit_id)

@@ -4,11 +4,12 @@ A node validates every request. The size checks cover only what could exceed the
 limit and so close a shared stream.
 """
 
+import json
 import math
 import operator
 import re
 from collections.abc import Iterable, Mapping, Set
-from typing import SupportsIndex
+from typing import NoReturn, SupportsIndex
 
 from ._errors import InvalidArgumentError, TooLargeError
 
@@ -19,6 +20,7 @@ _MAX_METADATA_SIZE = 1024
 _MAX_SORT_KEY_SIZE = _MAX_SESSION_ID_SIZE + 16
 # It precedes the sort key in the cursor of a list by recency. No session ID contains it.
 RECENT_CURSOR_MARKER = "\x01"
+_MAX_TTL = 3653 * 86400
 MAX_MESSAGE_COUNT = 10_000
 MAX_COMMIT_SIZE = 16 << 20
 
@@ -63,6 +65,22 @@ def check_metadata(metadata: object) -> bytes:
     if len(metadata) > _MAX_METADATA_SIZE:
         raise TooLargeError(f"metadata has {len(metadata)} bytes; the limit is {_MAX_METADATA_SIZE}")
     return metadata
+
+
+def check_json_metadata(metadata: bytes) -> None:
+    """Other commits leave this check to the node, whose refusal would fail a writer."""
+    try:
+        value = json.loads(metadata.decode(), object_pairs_hook=list, parse_constant=_refuse_constant)
+        # This fails for a lone surrogate.
+        json.dumps(value, ensure_ascii=False).encode()
+    except ValueError as error:
+        raise InvalidArgumentError(f"metadata {metadata[:60]!r} is not a JSON value: {error}") from None
+    if value is None:
+        raise InvalidArgumentError("metadata is null; expected any other JSON value")
+
+
+def _refuse_constant(name: str) -> NoReturn:
+    raise ValueError(f"{name} is not a JSON number")
 
 
 def check_unsigned(name: str, value: object) -> int:
@@ -165,6 +183,6 @@ def check_positive(name: str, value: object) -> int:
 def check_ttl(ttl: object) -> int:
     """Return milliseconds, rounded up so that a session never expires early."""
     seconds = check_seconds("ttl", ttl)
-    if not 0 <= seconds < 1 << 50:
-        raise InvalidArgumentError(f"ttl is {ttl}; expected 0 or a positive, finite number of seconds")
+    if not 0 <= seconds <= _MAX_TTL:
+        raise InvalidArgumentError(f"ttl is {ttl}; expected 0 to {_MAX_TTL} seconds (10 years)")
     return math.ceil(seconds * 1000)

@@ -62,7 +62,7 @@ def create_commit_call(
         request = None if options is None else pb.Request(commit=options)
         return Call(request, session_id, timeout, stream_class, True, commit_id, messages, size)
     call = WriterCall(pb.Request(commit_v3=options), session_id, timeout, stream_class, True, commit_id, messages, size)
-    call.writer_epoch, call.sequence = options.writer_epoch, options.sequence
+    call.writer_epoch, call.sequence, call.owns_epoch = options.writer_epoch, options.sequence, options.owns_epoch
     return call
 
 
