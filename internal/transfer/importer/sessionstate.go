@@ -55,12 +55,16 @@ func (w *writer) expiresBefore(c *chunk) bool {
 }
 
 // completeState sets the state and the last time of c if no commit of its messages has done so. Any commit of another
-// writer may have cleared the state, so only this import's own version gets it.
+// writer may have cleared the state, so only the version of an import gets it.
 func (w *writer) completeState(ctx context.Context, c *chunk) error {
 	commits := c.listCommits(w.omitsTimes.Load())
 	isOwnVersion := w.writtenVersions[keyspace.HashSessionID(w.sessionID)] == w.version
+	// An interrupted import leaves the time of the last messages, which no commit of another writer has.
+	if count := len(commits); count > 1 && commits[count-2].nextIndex == w.nextIndex && w.hasInputHistory() {
+		isOwnVersion = isOwnVersion || w.updateTime != 0 && w.updateTime == commits[count-2].commitTime
+	}
 	request := &client.CommitRequest{OriginalTime: commits[len(commits)-1].commitTime}
-	lacksTime := isOwnVersion && request.OriginalTime != 0 && request.OriginalTime != w.writtenTime
+	lacksTime := isOwnVersion && request.OriginalTime != 0 && request.OriginalTime != w.updateTime
 	if isOwnVersion && w.nextIndex == c.getNextIndex() &&
 		(w.addMissingState(c, request) || lacksTime) {
 		if err := w.commit(ctx, request); err != nil {

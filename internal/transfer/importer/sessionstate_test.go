@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
@@ -25,6 +26,16 @@ type commitRecorder struct {
 	Cluster
 	refuseCommit func(*client.CommitRequest) error
 	commits      []string
+	// originalTimes holds that of each version, because the fake cluster reports no time.
+	originalTimes sync.Map
+}
+
+func (c *commitRecorder) Stat(ctx context.Context, request *client.StatRequest) (*client.StatResponse, error) {
+	head, err := c.Cluster.Stat(ctx, request)
+	if originalTime, isFound := c.originalTimes.Load(head.GetVersion()); isFound {
+		head.UpdateTime = originalTime.(int64)
+	}
+	return head, err
 }
 
 func (c *commitRecorder) Commit(ctx context.Context, request *client.CommitRequest) (*client.CommitResponse, error) {
@@ -33,6 +44,7 @@ func (c *commitRecorder) Commit(ctx context.Context, request *client.CommitReque
 	}
 	response, err := c.Cluster.Commit(ctx, request)
 	if err == nil {
+		c.originalTimes.Store(response.Version, request.OriginalTime)
 		c.commits = append(c.commits,
 			fmt.Sprintf("%s %d %t %d", request.Messages, request.OriginalTime/1e6, request.Close, request.GetTtlMs()))
 	}
@@ -83,6 +95,33 @@ func TestExportKeepsTimesAndClosesWithItsLastMessagesAlsoIfInterrupted(t *testin
 	longer := strings.Replace(closedExport, `"messages":[],`, `"messages":[4],`, 1)
 	if _, err := runImport(t, recorder, newSource("export", longer)); !errors.Is(err, errMismatch) {
 		t.Errorf("an import into the closed session returned %v, expected a mismatch", err)
+	}
+}
+
+func TestResumedImportGivesTheLastTimeOnlyToTheVersionOfAnImport(t *testing.T) {
+	for _, hasForeignCommit := range []bool{false, true} {
+		cluster := startClient(t)
+		recorder := &commitRecorder{Cluster: cluster, refuseCommit: func(request *client.CommitRequest) error {
+			if len(request.Messages) == 0 {
+				return errors.New("interrupted")
+			}
+			return nil
+		}}
+		_, err := runImport(t, recorder, newSource("export", closedExport))
+		requireError(t, err, "interrupted")
+		if hasForeignCommit {
+			if _, err := cluster.Commit(t.Context(), &client.CommitRequest{SessionId: "s"}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		recorder.refuseCommit = func(*client.CommitRequest) error { return nil }
+		if _, err := runImport(t, recorder, newSource("export", closedExport)); err != nil {
+			t.Fatal(err)
+		}
+		head, err := recorder.Stat(t.Context(), &client.StatRequest{SessionId: "s"})
+		if err != nil || (head.UpdateTime == 3e6) == hasForeignCommit {
+			t.Errorf("with hasForeignCommit %t, the head is %v (%v)", hasForeignCommit, head, err)
+		}
 	}
 }
 

@@ -65,8 +65,8 @@ type writer struct {
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
 	state                          sessionState
-	// writtenTime is the original time of the last commit.
-	writtenTime int64
+	// updateTime is the time of the last commit, or 0 if this import has made that without an original time.
+	updateTime int64
 	// isResuming is set if the last session whose head was loaded existed.
 	isResuming bool
 }
@@ -82,7 +82,7 @@ func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
 		// Assuming a new session saves a round trip; a conflict corrects it. A resumed import finds
 		// long sequences of existing sessions.
 		w.sessionID, w.version, w.firstIndex, w.nextIndex = c.sessionID, 0, 0, 0
-		w.state = sessionState{}
+		w.state, w.updateTime = sessionState{}, 0
 		if c.firstIndex > 0 || w.isResuming || c.unnumberedID != "" {
 			if err := w.loadHead(ctx); err != nil {
 				return err
@@ -129,7 +129,7 @@ func (w *writer) loadHead(ctx context.Context) error {
 		return err
 	}
 	w.version, w.firstIndex, w.nextIndex = head.GetVersion(), head.GetFirstIndex(), head.GetNextIndex()
-	w.state = getSessionState(head)
+	w.state, w.updateTime = getSessionState(head), head.GetUpdateTime()
 	w.isResuming = head != nil
 	return nil
 }
@@ -306,7 +306,7 @@ func (w *writer) recordCommit(request *client.CommitRequest, response *client.Co
 	}
 	w.state.applyRequest(request)
 	w.version, w.nextIndex = response.Version, response.NextIndex
-	w.writtenTime = request.OriginalTime
+	w.updateTime = request.OriginalTime
 	w.writtenVersions[keyspace.HashSessionID(w.sessionID)] = w.version
 	w.matchedVersions[keyspace.HashSessionID(w.sessionID)] = w.version
 }
