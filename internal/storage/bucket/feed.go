@@ -95,6 +95,8 @@ type Feed struct {
 
 	// adopted has the successors that AdoptFlushes has built for published manifests.
 	adopted map[format.ManifestID]*format.Manifest
+	// unpublished has the changes that the last check has found.
+	unpublished []UnpublishedChanges
 	// lock guards Sink and Cursor.
 	lock *sched.Semaphore
 }

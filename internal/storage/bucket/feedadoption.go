@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -13,7 +14,62 @@ import (
 // them, and returns the other changes. A flush has only committed writes, so its publication or repetition has the
 // same versions.
 func (f *Feed) AdoptFlushes(ctx context.Context, unpublished []UnpublishedChanges) ([]UnpublishedChanges, error) {
-	f.adopted = map[format.ManifestID]*format.Manifest{}
+	f.adopted, f.unpublished = map[format.ManifestID]*format.Manifest{}, slices.Clone(unpublished)
+	return f.findCompleteFlushes(ctx, unpublished, f.adopted)
+}
+
+// RecheckPublication is WaitForPublication and AdoptFlushes for a feed that is running. It waits only for incomplete
+// flushes, because the wait stops the changes of all partitions, and a partition without a leader publishes nothing. It
+// adopts a complete flush once two consecutive checks have found the partition at the same version.
+func (f *Feed) RecheckPublication(ctx context.Context, shard Shard) ([]UnpublishedChanges, error) {
+	startTime := f.Runtime.Elapsed()
+	unpublished, err := FindUnpublishedChanges(ctx, f.Runtime, f.Store, shard)
+	if err != nil {
+		return nil, err
+	}
+	searchDuration := f.Runtime.Elapsed() - startTime
+	unpublished = slices.DeleteFunc(unpublished, UnpublishedChanges.awaitsFirstManifest)
+	incomplete, err := f.findCompleteFlushes(ctx, slices.Clone(unpublished), map[format.ManifestID]*format.Manifest{})
+	if err != nil {
+		return nil, err
+	}
+	stalled := slices.DeleteFunc(slices.Clone(unpublished), func(c UnpublishedChanges) bool {
+		return slices.ContainsFunc(incomplete, c.hasSameManifest) ||
+			!slices.ContainsFunc(f.unpublished, c.hasSameManifest)
+	})
+	if incomplete, err = waitForChanges(ctx, f.Runtime, f.Store, incomplete, searchDuration); err != nil {
+		return nil, err
+	}
+	remaining, err := f.AdoptFlushes(ctx, append(stalled, incomplete...))
+	f.unpublished = unpublished
+	return remaining, err
+}
+
+// LimitRecheckDelay returns delay, or publicationTimeout if that is shorter and the last check has found changes. A
+// lost manifest's flush is then adopted as soon as after a wait for its publication.
+func (f *Feed) LimitRecheckDelay(delay time.Duration) time.Duration {
+	if len(f.unpublished) > 0 {
+		return min(delay, publicationTimeout)
+	}
+	return delay
+}
+
+// awaitsFirstManifest reports whether the changes belong to a half of a split that has published nothing. They cannot
+// continue the parent's manifest, and the cursor stays before them until the half reaches the store again.
+func (c UnpublishedChanges) awaitsFirstManifest() bool {
+	id, _, isObject := format.ParseObjectKey(c.newestKey)
+	return isObject && c.copiedVersion == 0 && !id.Range.ContainsRange(c.Range)
+}
+
+func (c UnpublishedChanges) hasSameManifest(other UnpublishedChanges) bool {
+	return c.Range == other.Range && c.publishedVersion == other.publishedVersion
+}
+
+// findCompleteFlushes adds to successors each published manifest's successor by the complete flushes among unpublished.
+// It returns the other changes, in the array of unpublished.
+func (f *Feed) findCompleteFlushes(
+	ctx context.Context, unpublished []UnpublishedChanges, successors map[format.ManifestID]*format.Manifest,
+) ([]UnpublishedChanges, error) {
 	if len(unpublished) == 0 {
 		return nil, nil
 	}
@@ -32,7 +88,7 @@ func (f *Feed) AdoptFlushes(ctx context.Context, unpublished []UnpublishedChange
 	}
 	for index, manifest := range manifests {
 		if adopted[index] != manifest {
-			f.adopted[format.GetManifestID(manifest)] = adopted[index]
+			successors[format.GetManifestID(manifest)] = adopted[index]
 		}
 	}
 	return slices.DeleteFunc(unpublished, func(c UnpublishedChanges) bool { return c.AreContainedIn(adopted) }), nil

@@ -83,9 +83,16 @@ func WaitForPublication(
 	if err != nil {
 		return nil, err
 	}
-	minPollDuration := runtime.Elapsed() - startTime
+	return waitForChanges(ctx, runtime, store, changes, runtime.Elapsed()-startTime)
+}
+
+// waitForChanges is the wait of WaitForPublication. minPollDuration is the time that the search for changes has taken.
+func waitForChanges(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store,
+	changes []UnpublishedChanges, minPollDuration time.Duration,
+) ([]UnpublishedChanges, error) {
 	for deadline := runtime.Elapsed() + publicationTimeout; len(changes) > 0; {
-		startTime = runtime.Elapsed()
+		startTime := runtime.Elapsed()
 		manifests, _, err := LoadReadableManifests(ctx, store)
 		if err != nil {
 			return nil, err

@@ -107,7 +107,7 @@ func (f *Feed) Close() (err error) {
 const publicationCheckInterval = time.Minute
 
 // CheckPublication adopts the flushes without a manifest, and returns ErrOutdated if selected sessions still lack
-// changes. ExportChanges then repeats it once per publicationCheckInterval, and before each resync.
+// changes. ExportChanges then repeats it before each resync, and rechecks once per publicationCheckInterval.
 func (f *Feed) CheckPublication(ctx context.Context) error {
 	f.nextCheckTime = f.source.Runtime.Elapsed() + publicationCheckInterval
 	unpublished, err := bucket.WaitForPublication(ctx, f.source.Runtime, f.source.Store, f.options.Shard)
@@ -121,9 +121,11 @@ func (f *Feed) CheckPublication(ctx context.Context) error {
 // ctx and after an error of the store.
 func (f *Feed) ExportChanges(ctx context.Context) error {
 	if f.nextCheckTime != 0 && f.source.Runtime.Elapsed() >= f.nextCheckTime {
-		if err := f.CheckPublication(ctx); err != nil {
+		unpublished, err := f.source.RecheckPublication(ctx, f.options.Shard)
+		if err = cmp.Or(err, reportOutdatedSessions(unpublished, f.options.Options)); err != nil {
 			return err
 		}
+		f.nextCheckTime = f.source.Runtime.Elapsed() + f.source.LimitRecheckDelay(publicationCheckInterval)
 	}
 	if err := f.completeSessionSet(ctx); err != nil {
 		return err
