@@ -71,6 +71,8 @@ func newInitCommand() *cobra.Command {
 		"restore even if objects are missing or damaged; their messages are unreadable")
 	command.Flags().BoolVar(&request.DiscardUnpublished, "discard-unpublished", false,
 		"restore even if a flush without a manifest is incomplete; its changes are deleted")
+	command.Flags().BoolVar(&request.LastComplete, "last-complete", false,
+		"restore each partition's last complete state if the store lags behind its source; later changes are deleted")
 	command.Flags().BoolVar(&request.IsStoreNew, "new-store", false,
 		"for qcommit dev: no other cluster knows the store")
 	command.Flags().Lookup("new-store").Hidden = true

@@ -152,7 +152,9 @@ type InitializeRequest struct {
 	// The addresses of the previous cluster's nodes that the operator has declared lost. They may be silent without force.
 	LostAddresses []string `protobuf:"bytes,20,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	// The store is a copy of the one that the previous cluster's running nodes use and cannot read. They keep running.
-	IsStoreCopy   bool `protobuf:"varint,21,opt,name=is_store_copy,json=isStoreCopy,proto3" json:"is_store_copy,omitempty"`
+	IsStoreCopy bool `protobuf:"varint,21,opt,name=is_store_copy,json=isStoreCopy,proto3" json:"is_store_copy,omitempty"`
+	// Restore a partition whose newest manifest lacks objects from its last complete one. It implies discard_unpublished.
+	LastComplete  bool `protobuf:"varint,30,opt,name=last_complete,json=lastComplete,proto3" json:"last_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *InitializeRequest) GetLostAddresses() []string {
 func (x *InitializeRequest) GetIsStoreCopy() bool {
 	if x != nil {
 		return x.IsStoreCopy
+	}
+	return false
+}
+
+func (x *InitializeRequest) GetLastComplete() bool {
+	if x != nil {
+		return x.LastComplete
 	}
 	return false
 }
@@ -1946,7 +1955,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x17FinalizeUpgradeResponse\x126\n" +
 	"\x17previous_format_version\x18\x01 \x01(\rR\x15previousFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xef\x02\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x94\x03\n" +
 	"\x11InitializeRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12\x18\n" +
@@ -1959,7 +1968,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"isStoreNew\x12/\n" +
 	"\x13discard_unpublished\x18\r \x01(\bR\x12discardUnpublished\x12%\n" +
 	"\x0elost_addresses\x18\x14 \x03(\tR\rlostAddresses\x12\"\n" +
-	"\ris_store_copy\x18\x15 \x01(\bR\visStoreCopy\"\xb7\x01\n" +
+	"\ris_store_copy\x18\x15 \x01(\bR\visStoreCopy\x12#\n" +
+	"\rlast_complete\x18\x1e \x01(\bR\flastComplete\"\xb7\x01\n" +
 	"\x12InitializeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +

@@ -71,6 +71,7 @@ func (m *InitializeRequest) CloneVT() *InitializeRequest {
 	r.IsStoreNew = m.IsStoreNew
 	r.DiscardUnpublished = m.DiscardUnpublished
 	r.IsStoreCopy = m.IsStoreCopy
+	r.LastComplete = m.LastComplete
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -742,6 +743,18 @@ func (m *InitializeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastComplete {
+		i--
+		if m.LastComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsStoreCopy {
 		i--
@@ -2408,6 +2421,9 @@ func (m *InitializeRequest) SizeVT() (n int) {
 	if m.IsStoreCopy {
 		n += 3
 	}
+	if m.LastComplete {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3453,6 +3469,26 @@ func (m *InitializeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStoreCopy = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7609,6 +7645,26 @@ func (m *InitializeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStoreCopy = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

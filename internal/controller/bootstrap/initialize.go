@@ -105,6 +105,8 @@ func validateInitializeRequest(request *pb.InitializeRequest) error {
 			request.PartitionCount, maxInitialPartitionsPerNode*nodeCount, nodeCount)
 	case request.DiscardUnpublished && !request.Restore:
 		return errors.New("--discard-unpublished requires --restore")
+	case request.LastComplete && !request.Restore:
+		return errors.New("--last-complete requires --restore")
 	case request.AllowMissingData && !request.Restore:
 		return errors.New("--allow-missing-data requires --restore")
 	case request.Restore && request.PartitionCount != 0:

@@ -20,7 +20,8 @@ import (
 
 const (
 	copyAdvice        = "if it is a copy, repeat the copy while the source cluster is stopped"
-	missingDataAdvice = copyAdvice + ", or pass --allow-missing-data to restore everything else"
+	missingDataAdvice = copyAdvice + ", or pass --last-complete to restore the state before the newest flushes; " +
+		"otherwise pass --allow-missing-data to restore everything else"
 	// maxOutdatedSessionCount IDs fit into a response of 4 MiB, even if each byte needs an escape sequence.
 	maxOutdatedSessionCount = 500
 )
@@ -43,7 +44,7 @@ func (t *takeover) checkPublishedState(ctx context.Context) error {
 // interrupted flush leaves the same bucket, so the flag that continues is separate from --allow-missing-data, which
 // would then be passed routinely.
 func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*format.Manifest) error {
-	if t.Request.AllowMissingData {
+	if t.Request.AllowMissingData || t.Request.LastComplete {
 		return nil
 	}
 	_, unpublished, err := t.indexCheck.AdoptFlushes(ctx, manifests)
@@ -81,6 +82,11 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 				"or starts it empty if the copy is unusable, and restores the others", err, copyAdvice)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)
+	}
+	if t.Request.LastComplete {
+		if manifests, err = t.indexCheck.SelectCompleteManifests(ctx, manifests); err != nil {
+			return nil, fmt.Errorf("search for complete manifests: %w", err)
+		}
 	}
 	if t.Request.AllowMissingData {
 		return manifests, nil
@@ -219,7 +225,7 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 		}
 	}
 	reportUnpublishedChanges(unpublished, plan)
-	plan.Warnings = slices.Concat(plan.Warnings, quarantineWarnings, t.warnings)
+	plan.Warnings = slices.Concat(t.indexCheck.DescribeRollbacks(), plan.Warnings, quarantineWarnings, t.warnings)
 	for _, manifest := range manifests {
 		plan.Manifests = append(plan.Manifests, format.EncodeManifest(manifest))
 	}

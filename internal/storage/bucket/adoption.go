@@ -25,9 +25,10 @@ func (c *IndexCheck) AdoptFlushes(
 		return nil, nil, err
 	}
 	adopted, unpublished = slices.Clone(manifests), make([]UnpublishedChanges, len(manifests))
+	mayLackFlush := make([]bool, len(manifests))
 	err = sched.RunConcurrently(c.runtime, referenceTaskCount, len(manifests), func(index int) (err error) {
 		if c.lostRanges[keyspace.GetRange(manifests[index])] != nil {
-			adopted[index], err = c.rebuildManifest(ctx, manifests[index], storedIDs)
+			adopted[index], mayLackFlush[index], err = c.rebuildManifest(ctx, manifests[index], storedIDs)
 		} else {
 			adopted[index], unpublished[index], err = c.advanceManifest(ctx, manifests[index], storedIDs)
 		}
@@ -36,10 +37,10 @@ func (c *IndexCheck) AdoptFlushes(
 	if err != nil {
 		return nil, nil, err
 	}
-	c.rebuiltRanges = map[keyspace.Range]error{}
+	c.rebuiltRanges = map[keyspace.Range]rebuiltRange{}
 	for index, manifest := range manifests {
 		if hashRange := keyspace.GetRange(manifest); c.lostRanges[hashRange] != nil && adopted[index] != manifest {
-			c.rebuiltRanges[hashRange] = c.lostRanges[hashRange]
+			c.rebuiltRanges[hashRange] = rebuiltRange{c.lostRanges[hashRange], mayLackFlush[index]}
 			delete(c.lostRanges, hashRange)
 		}
 	}
@@ -52,7 +53,7 @@ func (c *IndexCheck) advanceManifest(
 	ctx context.Context, manifest *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, UnpublishedChanges, error) {
 	adopted, unpublished, err := c.adoptPartitionFlushes(ctx, manifest, storedIDs)
-	if err != nil || unpublished.isEmpty() {
+	if err != nil || unpublished.isEmpty() || c.findRollback(manifest) != nil {
 		return adopted, unpublished, err
 	}
 	hashRange := keyspace.GetRange(manifest)
@@ -74,11 +75,23 @@ func (c *IndexCheck) advanceManifest(
 // rebuildManifest returns empty unless the copy or the newest readable manifest of its range is usable.
 func (c *IndexCheck) rebuildManifest(
 	ctx context.Context, empty *format.Manifest, storedIDs []format.ManifestID,
-) (*format.Manifest, error) {
+) (rebuilt *format.Manifest, mayLackFlush bool, err error) {
 	ids := selectOverlappingIDs(storedIDs, keyspace.GetRange(empty))
 	if rebuilt, err := c.rebuildFromCopy(ctx, empty, ids); err != nil || rebuilt != empty {
-		return rebuilt, err
+		return rebuilt, false, err
 	}
+	if rebuilt, err = c.rebuildFromOlderManifest(ctx, empty, ids, storedIDs); err != nil || rebuilt == empty {
+		return rebuilt, false, err
+	}
+	// One manifest can publish several flushes, and a lost index file leaves no trace. A further flush needs three log
+	// entries: a write, its own edit, and the edit of the last adopted flush.
+	return rebuilt, ids[0].LogIndex >= rebuilt.FlushedIndex+3, nil
+}
+
+// rebuildFromOlderManifest takes the IDs that overlap empty, newest first.
+func (c *IndexCheck) rebuildFromOlderManifest(
+	ctx context.Context, empty *format.Manifest, ids, storedIDs []format.ManifestID,
+) (*format.Manifest, error) {
 	for index, id := range ids {
 		if id.Range != keyspace.GetRange(empty) || id.Generation != ids[0].Generation {
 			break
@@ -156,11 +169,7 @@ func (c *IndexCheck) adoptFlush(
 	}
 	added := &format.Manifest{Runs: []*formatpb.Run{flush.Run}}
 	added.DedupSections = next.DedupSections[len(manifest.DedupSections):]
-	if isIntact, err := c.areFilesIntact(ctx, added); !isIntact {
-		return manifest, err
-	}
-	missing, err := checkReferences(ctx, c.runtime, c.store, added, ignoreQuarantined)
-	if err != nil || len(missing.Examples) > 0 {
+	if isComplete, err := c.hasAllObjects(ctx, added); !isComplete {
 		return manifest, err
 	}
 	return next, nil

@@ -132,3 +132,23 @@ func TestRestoreUsesCopyBesideLaterUnpublishedFlush(t *testing.T) {
 		}
 	})
 }
+
+func TestRebuiltManifestThatCanLackAFlushMakesItsSessionsUncertain(t *testing.T) {
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		c.Append("deleted", c.NewMessages(1, 20)...)
+		flushSessions(c)
+		flushSessions(c)
+		id := format.GetManifestID(c.Partitions[0].GetManifest())
+		c.DamageObject(id.GetKey(), treetest.Deletion)
+		id.LogIndex = c.Partitions[0].GetManifest().FlushedIndex + 3
+		c.Check(c.Store.Put(context.Background(), id.GetKey(), make([]byte, 100)))
+		warning := c.RestoreAllowingLostManifests()[0]
+		heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, id.Range, []string{"deleted"})
+		c.Check(err)
+		head := heads["deleted"]
+		if !format.IsUncertainVersion(head.Manifest, head.Version) || head.NextIndex != 2 ||
+			!strings.Contains(warning, "may have been changed or deleted") {
+			t.Errorf("the head is %+v and the warning %q, expected an uncertain session", head.Head, warning)
+		}
+	})
+}

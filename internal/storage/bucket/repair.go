@@ -26,8 +26,16 @@ type IndexCheck struct {
 	// damage has each checked file, with nil if it is intact.
 	damage     map[format.ObjectID]error
 	lostRanges map[keyspace.Range]error
-	// rebuiltRanges has the causes that AdoptFlushes has removed from lostRanges.
-	rebuiltRanges map[keyspace.Range]error
+	// rebuiltRanges has the ranges that AdoptFlushes has removed from lostRanges.
+	rebuiltRanges map[keyspace.Range]rebuiltRange
+	// rollbacks has the manifests that SelectCompleteManifests has replaced by older ones.
+	rollbacks []*format.Manifest
+}
+
+type rebuiltRange struct {
+	cause error
+	// mayLackFlush is true unless the bucket proves that the unreadable manifest had no further flush.
+	mayLackFlush bool
 }
 
 // NewIndexCheck returns a check that has read nothing.
@@ -126,7 +134,8 @@ func (c *IndexCheck) ListDamage(manifests ...*format.Manifest) (damage []error) 
 
 // IsRebuilt reports whether AdoptFlushes has replaced the lost manifest of manifest's range without a loss.
 func (c *IndexCheck) IsRebuilt(manifest *format.Manifest) bool {
-	return c.rebuiltRanges[keyspace.GetRange(manifest)] != nil
+	rebuilt := c.rebuiltRanges[keyspace.GetRange(manifest)]
+	return rebuilt.cause != nil && !rebuilt.mayLackFlush
 }
 
 // RepairManifest removes the damaged index files from manifest, which BuildRestoredManifests has returned.
@@ -141,14 +150,46 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 			"and those of its ancestors stay in the bucket, without erasure, until you delete %s.",
 			keyspace.GetRange(manifest), cause, key), nil
 	}
-	if cause := c.rebuiltRanges[keyspace.GetRange(manifest)]; cause != nil {
-		return fmt.Sprintf("Partition %v had no readable manifest (%v). It continues from its copy or an older "+
-			"manifest, and all later index files.", keyspace.GetRange(manifest), cause), nil
+	if rebuilt := c.rebuiltRanges[keyspace.GetRange(manifest)]; rebuilt.cause != nil {
+		return c.repairRebuiltManifest(ctx, manifest, rebuilt)
 	}
 	damage := c.ListDamage(manifest)
 	if len(damage) == 0 {
 		return "", nil
 	}
+	result, err := c.replaceDamagedFiles(ctx, manifest)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("Partition %v had %d missing or damaged index files (%v). %s",
+		keyspace.GetRange(manifest), len(damage), damage[0], describeLoss(result)), nil
+}
+
+// repairRebuiltManifest treats a flush that manifest may lack as a run whose index file is missing.
+func (c *IndexCheck) repairRebuiltManifest(
+	ctx context.Context, manifest *format.Manifest, rebuilt rebuiltRange,
+) (string, error) {
+	description := fmt.Sprintf("Partition %v had no readable manifest (%v). It continues from its copy or an older "+
+		"manifest, and all later index files.", keyspace.GetRange(manifest), rebuilt.cause)
+	hasSessions := func(run *formatpb.Run) bool { return run.Sessions.GetEntryCount() > 0 }
+	index := slices.IndexFunc(manifest.Runs, hasSessions)
+	if !rebuilt.mayLackFlush || index < 0 {
+		return description, nil
+	}
+	// No writer has generation 0 and term 0, so the file does not exist, and any layout serves.
+	layout, id := manifest.Runs[index], format.ObjectID{Range: keyspace.GetRange(manifest)}
+	missing := &formatpb.Run{
+		File: format.NewIndexFile(id, layout.File.Size), Sessions: layout.Sessions, FlushCount: 1,
+		HasMetadata:   slices.ContainsFunc(manifest.Runs, (*formatpb.Run).GetHasMetadata),
+		HasExtensions: slices.ContainsFunc(manifest.Runs, (*formatpb.Run).GetHasExtensions),
+	}
+	manifest.Runs, c.damage[id] = append(manifest.Runs, missing), rebuilt.cause
+	result, err := c.replaceDamagedFiles(ctx, manifest)
+	result.UnreadableEntryCount = 0
+	return description + " That manifest may have had a further flush. " + describeLoss(result), err
+}
+
+func (c *IndexCheck) replaceDamagedFiles(ctx context.Context, manifest *format.Manifest) (tree.RepairResult, error) {
 	result := tree.RepairResult{Runs: manifest.Runs}
 	if slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return c.isDamaged(run.File) }) {
 		losses := &lossChecker{store: c.store, manifest: manifest, isLost: map[string]bool{}}
@@ -158,7 +199,7 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 			Now: c.runtime.Now().UnixMicro(),
 		})
 		if err != nil {
-			return "", fmt.Errorf("repair the index of partition %v: %w", keyspace.GetRange(manifest), err)
+			return result, fmt.Errorf("repair the index of partition %v: %w", keyspace.GetRange(manifest), err)
 		}
 	}
 	manifest.Runs = result.Runs
@@ -166,8 +207,7 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 		manifest.UncertainVersions = append(manifest.UncertainVersions, manifest.HistoryVersion)
 	}
 	c.dropDamagedSections(manifest)
-	return fmt.Sprintf("Partition %v had %d missing or damaged index files (%v). %s",
-		keyspace.GetRange(manifest), len(damage), damage[0], describeLoss(result)), nil
+	return result, nil
 }
 
 // dropDamagedSections raises the watermark as an expiry does, so that a retry with an SDK's commit ID is
