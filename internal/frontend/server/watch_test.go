@@ -173,7 +173,7 @@ func TestLongHistoryIsSentInShortLines(t *testing.T) {
 			Version: 9, RewriteVersion: 7,
 		}
 	})
-	for _, query := range []string{"with_commit_times=true", "with_commit_times=true&encoding=base64", "encoding=json"} {
+	for _, query := range []string{"with_commit_times=true", "with_commit_times=true&encoding=base64", ""} {
 		lines := bufio.NewScanner(f.openEventStream("/v1/watch?session_id=a&" + query))
 		for nextIndex, previousLine := firstIndex, ""; nextIndex < firstIndex+messageCount; {
 			if previousLine = lines.Text(); !lines.Scan() {
