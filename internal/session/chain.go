@@ -33,14 +33,20 @@ func (c LiveCommit) WithPayload(payload []byte) format.Commit {
 // The newest write of an index is the valid one. It also returns the bound below which older data
 // must supply the rest.
 func (c Chain) AppendLiveCommits(commits []LiveCommit, low, high uint64) ([]LiveCommit, uint64) {
+	high = c.VisitLiveCommits(low, high, func(commit LiveCommit) { commits = append(commits, commit) })
+	return commits, high
+}
+
+// VisitLiveCommits is AppendLiveCommits without a list.
+func (c Chain) VisitLiveCommits(low, high uint64, visit func(LiveCommit)) uint64 {
 	for index := c.last; index != noRecord && high > low; index = c.records.getElement(index).previous {
 		r := c.records.getElement(index)
 		if firstIndex := r.Head.NextIndex - uint64(r.MessageCount); firstIndex < high && r.MessageCount > 0 {
-			commits = append(commits, LiveCommit{r, firstIndex, min(high, r.Head.NextIndex)})
+			visit(LiveCommit{r, firstIndex, min(high, r.Head.NextIndex)})
 			high = firstIndex
 		}
 	}
-	return commits, high
+	return high
 }
 
 // IterateRecords yields the newest record first.

@@ -231,10 +231,10 @@ func (s replicaSet) ReadEntries(low, high uint64) (data [][]byte, err error) {
 	return data, nil
 }
 
-// ReadEntryData implements logentry.EntryReader.
-func (s replicaSet) ReadEntryData(index uint64, offset, size int) ([]byte, error) {
+// ReadEntry implements logentry.EntryReader.
+func (s replicaSet) ReadEntry(index uint64) ([]byte, error) {
 	for _, log := range s.listCopies(index) {
-		if data, err := log.ReadIntactEntryData(index, offset, size); err == nil {
+		if data, err := log.ReadIntactEntry(index); err == nil {
 			return data, nil
 		}
 	}

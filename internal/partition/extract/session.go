@@ -131,11 +131,12 @@ func (s *Session) ReadCommits(emit func(format.Commit) error) error {
 	if err := s.visitSnapshotCommits(emitLiveMessages); err != nil {
 		return err
 	}
+	payloads := logentry.PayloadReader{Log: s.log}
 	for _, located := range s.commits {
 		if located.NextIndex <= s.Head.FirstIndex {
 			continue
 		}
-		data, err := logentry.ReadPayload(s.log,
+		data, err := payloads.ReadPayload(
 			located.EntryIndex, located.PayloadOffset, located.PayloadSize, located.IsFragmented)
 		if err != nil {
 			return err

@@ -58,19 +58,38 @@ func JoinFragments(encodedList []byte, low, high uint64, readEntry func(index ui
 
 // EntryReader is the log of a partition.
 type EntryReader interface {
-	ReadEntryData(index uint64, offset, size int) ([]byte, error)
+	ReadEntry(index uint64) ([]byte, error)
 	ReadEntries(low, high uint64) ([][]byte, error)
 }
 
+// PayloadReader keeps the last entry that it has read, because consecutive commits often share one, and the log caches
+// no archived entry.
+type PayloadReader struct {
+	Log        EntryReader
+	entryIndex uint64
+	entry      []byte
+}
+
 // ReadPayload returns a copy of the payload of the record at offset in the entry with entryIndex.
-func ReadPayload(log EntryReader, entryIndex uint64, offset, size uint32, hasFragments bool) ([]byte, error) {
-	data, err := log.ReadEntryData(entryIndex, int(offset), int(size))
-	if err != nil || !hasFragments {
+func (r *PayloadReader) ReadPayload(entryIndex uint64, offset, size uint32, hasFragments bool) ([]byte, error) {
+	if r.entryIndex != entryIndex {
+		entry, err := r.Log.ReadEntry(entryIndex)
+		if err != nil {
+			return nil, err
+		}
+		r.entryIndex, r.entry = entryIndex, entry
+	}
+	if int(offset)+int(size) > len(r.entry) {
+		return nil, fmt.Errorf("offset %d and size %d exceed the %d bytes of log entry %d",
+			offset, size, len(r.entry), entryIndex)
+	}
+	data := r.entry[offset:][:size]
+	if !hasFragments {
 		// A slice would retain the whole log entry, which can be a thousand times the reserved size.
-		return bytes.Clone(data), err
+		return bytes.Clone(data), nil
 	}
 	return JoinFragments(data, 0, entryIndex, func(index uint64) ([]byte, error) {
-		entries, err := log.ReadEntries(index, index+1)
+		entries, err := r.Log.ReadEntries(index, index+1)
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -153,11 +154,11 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 // collectCommits returns the commits of a prefix of the messages [low, high): first from the tree,
 // then from the log.
 func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low, high uint64) (*page, error) {
-	buffered, flushedHigh, err := v.appendBufferedCommits(make([]session.LiveCommit, 0, 16), sessionID, low, high)
+	unflushed, err := v.measureBufferedCommits(sessionID, low, high)
 	if err != nil {
 		return nil, err
 	}
-	collected := &page{nextIndex: low}
+	collected, flushedHigh := &page{nextIndex: low}, unflushed.flushedHigh
 	if low < flushedHigh {
 		commits, err := v.tree.ReadCommits(ctx, sessionID, low, flushedHigh, pageSize)
 		if err != nil {
@@ -177,60 +178,82 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 	if collected.nextIndex < flushedHigh {
 		return collected, nil
 	}
-	if err := v.reservePayloads(ctx, collected.size, buffered); err != nil {
-		return nil, err
+	return collected, v.addBufferedCommits(ctx, collected, sessionID, unflushed)
+}
+
+// addBufferedCommits fills collected with the commits of unflushed.
+func (v *sessionView) addBufferedCommits(
+	ctx context.Context, collected *page, sessionID string, unflushed bufferedRange,
+) error {
+	size := min(collected.size+unflushed.spilledSize+unflushed.memtableSize, pageSize)
+	if err := v.reserveLoadMemory(ctx, size); err != nil {
+		return err
+	}
+	buffered, err := v.appendBufferedCommits(make([]session.LiveCommit, 0, 16), sessionID, unflushed)
+	if err != nil {
+		return err
+	}
+	payloads := logentry.PayloadReader{Log: v.log}
+	if err := v.reservePayloads(ctx, &payloads, collected.size, buffered); err != nil {
+		return err
 	}
 	collected.commits = slices.Grow(collected.commits, len(buffered))
-	for _, commit := range slices.Backward(buffered) {
+	for _, commit := range buffered {
 		if collected.size >= pageSize {
 			break
 		}
-		data, err := v.readPayload(commit.IndexedRecord)
+		data, err := v.readPayload(&payloads, commit.IndexedRecord)
 		if err == nil {
-			err = collected.addCommit(commit.WithPayload(data))
+			err = cmp.Or(collected.addCommit(commit.WithPayload(data)), ctx.Err())
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return collected, nil
+	return nil
+}
+
+func (v *sessionView) reserveLoadMemory(ctx context.Context, size int) error {
+	if v.isMemoryOnly {
+		return nil // Such a read copies no payload.
+	}
+	return backend.ReserveLoadMemory(ctx, size, size)
 }
 
 // reservePayloads reserves a page of size bytes plus the unflushed commits that it may take. Their decoded size
 // is known only once they are loaded, and is reserved before they are decoded.
-func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []session.LiveCommit) error {
-	if v.isMemoryOnly {
-		return nil // Such a read copies no payload.
-	}
-	for _, commit := range slices.Backward(buffered) {
-		if size >= pageSize {
+func (v *sessionView) reservePayloads(
+	ctx context.Context, payloads *logentry.PayloadReader, size int, buffered []session.LiveCommit,
+) error {
+	for _, commit := range buffered {
+		if size >= pageSize || v.isMemoryOnly {
 			break
 		}
-		payloadSize, err := v.readPayloadSize(commit.IndexedRecord)
+		payloadSize, err := readPayloadSize(payloads, commit.IndexedRecord)
 		if err != nil {
 			return err
 		}
 		size += payloadSize + messageOverhead*int(commit.MessageCount)
 	}
-	return backend.ReserveLoadMemory(ctx, size, size)
+	return v.reserveLoadMemory(ctx, size)
 }
 
 // readPayloadSize returns the size of the result of readPayload, without reading a fragment.
-func (v *sessionView) readPayloadSize(r *session.IndexedRecord) (int, error) {
+func readPayloadSize(payloads *logentry.PayloadReader, r *session.IndexedRecord) (int, error) {
 	if r.Flags&session.IsFragmented == 0 {
 		return int(r.PayloadSize), nil
 	}
-	encodedList, err := v.log.ReadEntryData(r.EntryIndex, int(r.PayloadOffset), int(r.PayloadSize))
+	encodedList, err := payloads.ReadPayload(r.EntryIndex, r.PayloadOffset, r.PayloadSize, false)
 	size, _ := binary.Uvarint(encodedList)
 	return int(size), err
 }
 
 // readPayload returns the payload of an unflushed commit.
-func (v *sessionView) readPayload(r *session.IndexedRecord) ([]byte, error) {
+func (v *sessionView) readPayload(payloads *logentry.PayloadReader, r *session.IndexedRecord) ([]byte, error) {
 	if v.isMemoryOnly {
 		return v.readPayloadFromMemory(r)
 	}
-	return logentry.ReadPayload(v.log, r.EntryIndex, r.PayloadOffset, r.PayloadSize, r.Flags&session.IsFragmented != 0)
+	return payloads.ReadPayload(r.EntryIndex, r.PayloadOffset, r.PayloadSize, r.Flags&session.IsFragmented != 0)
 }
 
 func newNotFoundError(sessionID string) *pb.Error {

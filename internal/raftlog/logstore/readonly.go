@@ -118,10 +118,10 @@ func (g *Group) ReadIntactEntries(low, high, maxSize uint64) []*raftpb.Entry {
 	return entries
 }
 
-// ReadIntactEntryData is ReadEntryData for a group of a ReadOnlyStore.
-func (g *Group) ReadIntactEntryData(index uint64, offset, length int) ([]byte, error) {
+// ReadIntactEntry is ReadEntry for a group of a ReadOnlyStore.
+func (g *Group) ReadIntactEntry(index uint64) ([]byte, error) {
 	if entry := g.findEntryLocked(index); entry == nil && len(g.archives) == 0 || entry != nil && entry.segment == nil {
 		return nil, fmt.Errorf("%w: entry %d of group %d is damaged or missing", ErrCorrupt, index, g.ID())
 	}
-	return g.ReadEntryData(index, offset, length)
+	return g.ReadEntry(index)
 }

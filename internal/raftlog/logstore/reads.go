@@ -168,22 +168,13 @@ func (g *Group) GetDataInMemory(index uint64) []byte {
 	return nil
 }
 
-// ReadEntryData returns length bytes at offset in the data of an entry. An entry that has left
-// memory is read and verified as a whole, and then cached unless it is archived.
-func (g *Group) ReadEntryData(index uint64, offset, length int) ([]byte, error) {
-	data := g.GetDataInMemory(index)
-	if data == nil {
-		var err error
-		data, err = g.readAndCacheEntry(index)
-		if err != nil {
-			return nil, err
-		}
+// ReadEntry returns the data of an entry. One that has left memory is read and verified as a whole, and then cached
+// unless it is archived.
+func (g *Group) ReadEntry(index uint64) ([]byte, error) {
+	if data := g.GetDataInMemory(index); data != nil {
+		return data, nil
 	}
-	if offset < 0 || length < 0 || length > len(data)-offset {
-		return nil, fmt.Errorf("offset %d and length %d exceed the %d bytes of entry %d of group %d",
-			offset, length, len(data), index, g.ID())
-	}
-	return data[offset : offset+length : offset+length], nil
+	return g.readAndCacheEntry(index)
 }
 
 func (g *Group) readAndCacheEntry(index uint64) ([]byte, error) {

@@ -219,7 +219,7 @@ func TestDamagedReadStopsStore(t *testing.T) {
 		if err := h.device.FlipBit(name, uint64(offset+2000)*8); err != nil {
 			t.Fatal(err)
 		}
-		_, err := group.ReadEntryData(1, 0, 10)
+		_, err := group.ReadEntry(1)
 		if !errors.Is(err, ErrCorrupt) || !errors.Is(h.failure, ErrCorrupt) || !strings.Contains(err.Error(), name) {
 			t.Fatalf("the read returned %v and OnFailure received %v, expected ErrCorrupt in %s", err, h.failure, name)
 		}

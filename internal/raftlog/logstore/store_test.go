@@ -47,11 +47,8 @@ func TestStorageBounds(t *testing.T) {
 				t.Errorf("Term(%d) = %d, %v, expected error %v", index, term, err, expected)
 			}
 		}
-		if _, err := group.ReadEntryData(11, 990, 11); err == nil {
-			t.Error("a read beyond the entry succeeded")
-		}
 		group.Delete()
-		if _, err := group.ReadEntryData(11, 0, 1); !errors.Is(err, raft.ErrCompacted) {
+		if _, err := group.ReadEntry(11); !errors.Is(err, raft.ErrCompacted) {
 			t.Errorf("a read after Delete returned %v, expected raft.ErrCompacted", err)
 		}
 	})
@@ -198,9 +195,9 @@ func TestConcurrentReadsOnSystemDisk(t *testing.T) {
 		readers.Go(func() {
 			for !isDone.Load() {
 				index, _ := group.FirstIndex()
-				data, err := group.ReadEntryData(index, 5, 2000)
+				data, err := group.ReadEntry(index)
 				if !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) &&
-					!bytes.Equal(data, newEntry(group.ID(), index, 1, 3000).Data[5:2005]) {
+					!bytes.Equal(data, newEntry(group.ID(), index, 1, 3000).Data) {
 					t.Errorf("entry %d of group %d: wrong data, error %v", index, group.ID(), err)
 					return
 				}

@@ -95,10 +95,21 @@ func DecodeHead(value []byte) (Head, error) {
 
 // DecodeSessionEntry appends the entry's extents, ascending, to extents.
 func DecodeSessionEntry(value []byte, objectCount int64, extents []Extent) (Head, []Extent, error) {
+	head, err := VisitExtents(value, objectCount, func(extent Extent) bool {
+		extents = append(extents, extent)
+		return true
+	})
+	return head, extents, err
+}
+
+// VisitExtents passes the extents of a session entry to visit, ascending, until it returns false.
+func VisitExtents(value []byte, objectCount int64, visit func(Extent) bool) (Head, error) {
 	d := decoder{data: value}
 	head, isSegmented := d.readHead()
 	for isSegmented && len(d.data) > 0 {
-		extents = d.readSegment(extents, objectCount)
+		if !d.visitSegment(objectCount, visit) {
+			return head, d.err
+		}
 	}
 	for len(d.data) > 0 {
 		object := d.readBounded(math.MaxInt64)
@@ -110,9 +121,11 @@ func DecodeSessionEntry(value []byte, objectCount int64, extents []Extent) (Head
 		if e.ObjectIndex >= objectCount {
 			d.fail()
 		}
-		extents = append(extents, e)
+		if !visit(e) {
+			break
+		}
 	}
-	return head, extents, d.err
+	return head, d.err
 }
 
 // AppendDedupValue appends the value of a record in a deduplication table, whose key is record.Key.

@@ -71,7 +71,7 @@ func appendSegment(destination []byte, extents []Extent) []byte {
 }
 
 // readSegment appends the extents of one segment.
-func (d *decoder) readSegment(extents []Extent, objectCount int64) []Extent {
+func (d *decoder) visitSegment(objectCount int64, visit func(Extent) bool) (needsMore bool) {
 	object := d.readBounded(math.MaxInt64)
 	e := Extent{ObjectIndex: object >> segmentFlagCount, HasExposedKey: object&exposedKeyFlag != 0}
 	e.Offset = d.readBounded(maxObjectSize)
@@ -91,7 +91,9 @@ func (d *decoder) readSegment(extents []Extent, objectCount int64) []Extent {
 		if e.ObjectIndex >= objectCount || e.Offset > maxObjectSize || e.FirstIndex > maxMessageIndex {
 			d.fail()
 		}
-		extents = append(extents, e)
+		if !visit(e) {
+			return false
+		}
 	}
-	return extents
+	return true
 }

@@ -49,9 +49,40 @@ type extentResolver struct {
 }
 
 func (r *extentResolver) addEntry(runIndex int, run *formatpb.Run, value []byte) (err error) {
-	_, r.decoded, err = format.DecodeSessionEntry(value, run.ObjectCount, r.decoded[:0])
+	if _, r.decoded, err = format.DecodeSessionEntry(value, run.ObjectCount, r.decoded[:0]); err != nil {
+		return err
+	}
+	return r.addDecodedExtents(runIndex, run)
+}
+
+// addEntryPrefix is addEntry for a prefix of the range. It keeps only the entry's first extents, up to sizeLimit or
+// maxResolvedExtentCount, and forgets those of the newer entries if any are left out.
+func (r *extentResolver) addEntryPrefix(runIndex int, run *formatpb.Run, value []byte, sizeLimit int64) error {
+	r.decoded = r.decoded[:0]
+	var size int64
+	_, err := format.VisitExtents(value, run.ObjectCount, func(extent format.Extent) bool {
+		switch {
+		case extent.FirstIndex >= r.high:
+			return false
+		case extent.NextIndex <= r.low:
+			r.decoded = append(r.decoded[:0], extent) // It reveals a gap at r.low.
+			return true
+		case size >= sizeLimit || len(r.decoded) >= maxResolvedExtentCount:
+			r.high, r.extents = extent.FirstIndex, r.extents[:0]
+			return false
+		}
+		r.decoded, size = append(r.decoded, extent), size+getPageShare(RunExtent{Extent: extent})
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return r.addDecodedExtents(runIndex, run)
+}
+
+func (r *extentResolver) addDecodedExtents(runIndex int, run *formatpb.Run) error {
 	for _, extent := range slices.Backward(r.decoded) {
-		if err != nil || r.high <= r.low {
+		if r.high <= r.low {
 			break
 		}
 		if extent.FirstIndex >= r.high {
@@ -65,7 +96,7 @@ func (r *extentResolver) addEntry(runIndex int, run *formatpb.Run, value []byte)
 		extent.NextIndex, r.high = r.high, extent.FirstIndex
 		r.extents = append(r.extents, RunExtent{extent, runIndex})
 	}
-	return err
+	return nil
 }
 
 // finish returns the extents in ascending order.

@@ -16,6 +16,9 @@ import (
 // maxPageExtentCount bounds the ranges that one ReadCommits fetches.
 const maxPageExtentCount = 4096
 
+// maxResolvedExtentCount bounds the extents that a read keeps of one run: those of its page and of its prefetch.
+const maxResolvedExtentCount = 2 * maxPageExtentCount
+
 // prefetchedPageCount is the number of following pages that a read of a longer range starts to fetch.
 const prefetchedPageCount = 8
 
@@ -40,7 +43,7 @@ type sessionReader struct {
 func (t *Tree) ReadCommits(
 	ctx context.Context, sessionID string, low, high uint64, sizeLimit int,
 ) ([]format.Commit, error) {
-	head, extents, err := t.findExtents(sessionID, low, high)
+	head, extents, err := t.findExtents(sessionID, low, high, (1+prefetchedPageCount)*int64(sizeLimit))
 	if err != nil {
 		return nil, err
 	}
@@ -65,14 +68,17 @@ func (t *Tree) ReadCommits(
 	return reader.readExtents(ctx, page)
 }
 
-// findExtents returns the session's head and the extents of its messages [low, high), ascending.
-func (t *Tree) findExtents(sessionID string, low, high uint64) (head format.Head, extents []RunExtent, err error) {
+// findExtents returns the session's head and the extents of a prefix of its messages [low, high), ascending. The prefix
+// is shorter than the range only if it has sizeLimit bytes or maxResolvedExtentCount extents.
+func (t *Tree) findExtents(
+	sessionID string, low, high uint64, sizeLimit int64,
+) (head format.Head, extents []RunExtent, err error) {
 	resolver := extentResolver{low: low, high: high}
 	err = t.visitEntries(sessionID, func(runIndex int, value []byte) (needsMore bool, err error) {
 		if head.Version == 0 {
 			head, err = format.DecodeHead(value)
 		}
-		err = cmp.Or(err, resolver.addEntry(runIndex, t.runs[runIndex].Run, value))
+		err = cmp.Or(err, resolver.addEntryPrefix(runIndex, t.runs[runIndex].Run, value, sizeLimit))
 		needsMore = resolver.high > low
 		if count := len(resolver.extents); needsMore && err == nil && t.isMemoryView && count > 0 {
 			err = t.checkMemory(resolver.extents[count-1:]) // A failure saves the lookups in the older runs.

@@ -2,6 +2,8 @@ package tree_test
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -20,6 +22,42 @@ func TestReadOfEmptyMessagesEndsAtItsSizeLimit(t *testing.T) {
 		commits, err := current.ReadCommits(context.Background(), "stream", 0, commitCount, sizeLimit)
 		if len(commits) < 10_000 || len(commits) > 20_000 || err != nil {
 			t.Errorf("read %d commits with error %v, expected 10,000 and the rest of an extent", len(commits), err)
+		}
+	})
+}
+
+// refusingReservation has no memory.
+type refusingReservation struct{}
+
+var errNoMemory = errors.New("no memory")
+
+func (refusingReservation) Reserve(int, int) error { return errNoMemory }
+
+func TestUnreservedReadOfLargeSessionAllocatesLittle(t *testing.T) {
+	const extentCount, sizeLimit = 50_000, 1000
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		c.Layout.ExtentSize = 1
+		c.Restart()
+		for range extentCount {
+			c.Append("large", c.NewMessages(1, 100)...)
+		}
+		c.Flush()
+		current := acquireTree(c)
+		defer current.Release()
+		ctx := backend.WithReadReservation(context.Background(), refusingReservation{})
+		for _, low := range []uint64{0, extentCount / 2, extentCount - 1} {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			_, err := current.ReadCommits(ctx, "large", low, extentCount, sizeLimit)
+			runtime.ReadMemStats(&after)
+			// The session's index entry and its pages take about 10 bytes per extent each.
+			if size := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errNoMemory) || size > 50*extentCount {
+				t.Errorf("the read from %d has allocated %d bytes, and returned %v", low, size, err)
+			}
+			commits, err := current.ReadCommits(context.Background(), "large", low, extentCount, sizeLimit)
+			if err != nil || commits[0].FirstIndex != low {
+				t.Errorf("the read from %d returned %d commits and %v", low, len(commits), err)
+			}
 		}
 	})
 }

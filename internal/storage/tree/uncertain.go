@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"math"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -17,16 +18,17 @@ func (t *Tree) FindUncertaintyMarker(sessionID string, low uint64) (index uint64
 		return 0, false, nil
 	}
 	head, _, err := t.GetHead(sessionID)
-	if err != nil || low >= head.NextIndex {
-		return 0, false, err
-	}
-	_, extents, err := t.findExtents(sessionID, max(low, head.FirstIndex), head.NextIndex)
-	for _, extent := range extents {
-		if reader := t.runs[extent.RunIndex]; err == nil && hasQuarantine(reader) {
-			var object format.Object
-			if object, err = reader.ReadObject(extent.ObjectIndex); err == nil && isUncertainObject(object.ID) {
-				return extent.FirstIndex, true, nil
+	for low = max(low, head.FirstIndex); err == nil && low < head.NextIndex; {
+		var extents []RunExtent
+		_, extents, err = t.findExtents(sessionID, low, head.NextIndex, math.MaxInt64)
+		for _, extent := range extents {
+			if reader := t.runs[extent.RunIndex]; err == nil && hasQuarantine(reader) {
+				var object format.Object
+				if object, err = reader.ReadObject(extent.ObjectIndex); err == nil && isUncertainObject(object.ID) {
+					return extent.FirstIndex, true, nil
+				}
 			}
+			low = extent.NextIndex
 		}
 	}
 	return 0, false, err
