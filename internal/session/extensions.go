@@ -122,6 +122,9 @@ func (e *Evaluator) setExtensions(write Request, head format.Head, values *forma
 	}
 	ApplyOptions(write.Write, e.getWriterEpoch(write, r.Head.Version), values)
 	countMessages(write, head, r, values)
+	if GetLiveVersion(head) != 0 && r.Head.RewriteVersion != head.RewriteVersion {
+		values.CreationVersion = head.GetCreationBound()
+	}
 	if sizeLimit := values.GetEncodedSizeLimit(); cap(e.extensionBlock) < sizeLimit {
 		e.extensionBlock = make([]byte, 0, max(extensionBlockSize, sizeLimit))
 	}

@@ -175,7 +175,12 @@ func TestResumedWatchReceivesOnlyReplacedMessages(t *testing.T) {
 			if s.random.drawChance(0.5) {
 				s.requireFlush()
 			}
-			if page := s.readAfterCursor(w); !page.GetTruncated() || page.FirstIndex != lowestIndex {
+			// Without extensions, a truncation from index 0 cannot be told from a recreation.
+			if page := s.readAfterCursor(w); lowestIndex == 0 && s.readStoredExtensions(0) == "" {
+				if page != nil {
+					s.fail("the page after a possible recreation is {%v}; expected a changed history", page)
+				}
+			} else if !page.GetTruncated() || page.FirstIndex != lowestIndex {
 				s.fail("the page after the truncations is {%v}; expected one from index %d", page, lowestIndex)
 			}
 		}
@@ -247,6 +252,32 @@ func TestWatchersLearnOfLostCommits(t *testing.T) {
 		if s.catchUp(prefix); session.historyChangeCount != 1 || prefix.missingDeletesCount == 0 {
 			s.fail("the watchers have had %d changed histories and %d pages with deletes_missing; expected both",
 				session.historyChangeCount, prefix.missingDeletesCount)
+		}
+	})
+}
+
+func TestResumedWatchTellsRecreationFromTruncation(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		id := s.sessions[0].id
+		replaceHistory := func() {
+			replacement := s.newAppend(id)
+			replacement.commit.TruncateFrom = new(uint64(0))
+			s.requireWrite(replacement)
+		}
+		s.requireWrite(s.newAppend(id))
+		w := &sessionWatcher{request: &pb.ReadRequest{SessionId: id, WithTruncations: true}}
+		s.catchUp(w)
+		replaceHistory()
+		s.requireFlush()
+		replaceHistory()
+		if page := s.readAfterCursor(w); !page.GetTruncated() || page.FirstIndex != 0 {
+			s.fail("the page after two replacements is {%v}; expected a truncation from index 0", page)
+		}
+		s.requireWrite(writeRequest{delete: &pb.DeleteRequest{SessionId: id, CommitId: "delete"}})
+		for _, change := range []func(){func() { s.requireWrite(s.newAppend(id)) }, replaceHistory, s.requireFlush} {
+			if change(); s.readAfterCursor(w).GetTruncated() {
+				s.fail("a watch continues after a delete and a recreation")
+			}
 		}
 	})
 }

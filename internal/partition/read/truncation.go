@@ -33,6 +33,7 @@ func (v *sessionView) findTruncation(ctx context.Context, request *pb.ReadReques
 			low = index + 1
 		}
 	}
-	// If no earlier message has remained, the truncation may have included messages that are trimmed now.
-	return high, high > v.head.FirstIndex || v.head.FirstIndex == 0, nil
+	// If no earlier message has remained, the truncation may have included messages that are trimmed now, and the
+	// session may be another one with the same ID.
+	return high, high > v.head.FirstIndex || v.head.FirstIndex == 0 && knownVersion >= v.head.GetCreationBound(), nil
 }

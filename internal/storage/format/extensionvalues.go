@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 )
@@ -12,10 +13,11 @@ const (
 	closedTag
 	ttlTag
 	originalTimeTag
+	creationTag
 )
 
 // MaxKnownExtensionsSize bounds the encoding of ExtensionValues without unknown tags.
-const MaxKnownExtensionsSize = 5*2 + 7*binary.MaxVarintLen64 + maxSequenceFingerprintsSize
+const MaxKnownExtensionsSize = 6*2 + 8*binary.MaxVarintLen64 + maxSequenceFingerprintsSize
 
 // ExtensionValues is the decoded form of Extensions. The zero value is that of a session without any.
 type ExtensionValues struct {
@@ -32,13 +34,15 @@ type ExtensionValues struct {
 	TTLMilliseconds uint64
 	// OriginalTime is 0 unless the last commit was copied from elsewhere. See GetCommitTime.
 	OriginalTime int64
+	// CreationVersion is 0 until the session's first truncation. See GetCreationBound.
+	CreationVersion uint64
 	// unknown has the fields with higher tags.
 	unknown Extensions
 }
 
 // Decode does not allocate. The result refers to the memory of e.
 func (e Extensions) Decode() (values ExtensionValues) {
-	for ; e != "" && ExtensionTag(e[0]) <= originalTimeTag; e = e[e.getFieldSize():] {
+	for ; e != "" && ExtensionTag(e[0]) <= creationTag; e = e[e.getFieldSize():] {
 		first, remainder := cutUvarint(string(e[2:e.getFieldSize()]))
 		second, remainder := cutUvarint(remainder)
 		switch ExtensionTag(e[0]) {
@@ -53,6 +57,8 @@ func (e Extensions) Decode() (values ExtensionValues) {
 			values.TTLMilliseconds = first
 		case originalTimeTag:
 			values.OriginalTime = int64(first)
+		case creationTag:
+			values.CreationVersion = first
 		}
 	}
 	values.unknown = e
@@ -91,6 +97,13 @@ func (e Extensions) GetCommitTime(updateTime int64) int64 {
 // GetCommitTime returns Extensions.GetCommitTime for the last commit.
 func (h Head) GetCommitTime() int64 { return h.Extensions.GetCommitTime(h.UpdateTime) }
 
+// GetCreationBound returns the version that has created the session. It is a later one if a release before 0.6.0 or a
+// cluster without extensions has truncated the session.
+func (h Head) GetCreationBound() uint64 {
+	creationVersion, _ := cutUvarint(h.Extensions.GetValue(creationTag))
+	return cmp.Or(creationVersion, h.RewriteVersion)
+}
+
 // GetEncodedSizeLimit bounds the bytes that AppendEncoding adds.
 func (v *ExtensionValues) GetEncodedSizeLimit() int { return MaxKnownExtensionsSize + len(v.unknown) }
 
@@ -115,6 +128,9 @@ func (v *ExtensionValues) AppendEncoding(buffer []byte) []byte {
 	}
 	if v.OriginalTime != 0 {
 		buffer = appendExtension(buffer, originalTimeTag, uint64(v.OriginalTime), 0)
+	}
+	if v.CreationVersion != 0 {
+		buffer = appendExtension(buffer, creationTag, v.CreationVersion, 0)
 	}
 	return append(buffer, v.unknown...)
 }
