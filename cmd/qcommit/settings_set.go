@@ -158,7 +158,7 @@ func (f *settingsSetFlags) countExpiredSessions(
 				return err
 			}
 			listedCount.Add(1)
-			if session.UpdateTime < cutoff {
+			if max(session.UpdateTime, session.WriteTime) < cutoff { // The retention ignores original times.
 				expiredCount++
 			}
 		}

@@ -1885,7 +1885,9 @@ type SessionSummary struct {
 	// Empty if the session has none.
 	Metadata []byte `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// A list ascends by the sort key, which is sort_prefix followed by session_id. It is empty in the order by ID.
-	SortPrefix    string `protobuf:"bytes,5,opt,name=sort_prefix,json=sortPrefix,proto3" json:"sort_prefix,omitempty"`
+	SortPrefix string `protobuf:"bytes,5,opt,name=sort_prefix,json=sortPrefix,proto3" json:"sort_prefix,omitempty"`
+	// Unless 0, the time of the last commit, from which the retention counts. update_time is then its original_time.
+	WriteTime     int64 `protobuf:"varint,6,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1953,6 +1955,13 @@ func (x *SessionSummary) GetSortPrefix() string {
 		return x.SortPrefix
 	}
 	return ""
+}
+
+func (x *SessionSummary) GetWriteTime() int64 {
+	if x != nil {
+		return x.WriteTime
+	}
+	return 0
 }
 
 type ListResponse struct {
@@ -3483,7 +3492,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
-	"\x05order\x18\x04 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xa7\x01\n" +
+	"\x05order\x18\x04 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xc6\x01\n" +
 	"\x0eSessionSummary\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x18\n" +
@@ -3492,7 +3501,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"updateTime\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x1f\n" +
 	"\vsort_prefix\x18\x05 \x01(\tR\n" +
-	"sortPrefix\"^\n" +
+	"sortPrefix\x12\x1d\n" +
+	"\n" +
+	"write_time\x18\x06 \x01(\x03R\twriteTime\"^\n" +
 	"\fListResponse\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.qcommit.v1.SessionSummaryR\bsessions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"-\n" +

@@ -551,6 +551,7 @@ func (m *SessionSummary) CloneVT() *SessionSummary {
 	r.Version = m.Version
 	r.UpdateTime = m.UpdateTime
 	r.SortPrefix = m.SortPrefix
+	r.WriteTime = m.WriteTime
 	if rhs := m.Metadata; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2494,6 +2495,11 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTime))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.SortPrefix) > 0 {
 		i -= len(m.SortPrefix)
@@ -4447,6 +4453,9 @@ func (m *SessionSummary) SizeVT() (n int) {
 	l = len(m.SortPrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WriteTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8896,6 +8905,25 @@ func (m *SessionSummary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SortPrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTime", wireType)
+			}
+			m.WriteTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16217,6 +16245,25 @@ func (m *SessionSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SortPrefix = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTime", wireType)
+			}
+			m.WriteTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

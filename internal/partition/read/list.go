@@ -240,7 +240,11 @@ func hideUncertainMetadata(manifest *format.Manifest, sessions []*pb.SessionSumm
 }
 
 func newSessionSummary(sessionID string, head format.Head) *pb.SessionSummary {
-	return &pb.SessionSummary{
+	summary := &pb.SessionSummary{
 		SessionId: sessionID, Version: head.Version, UpdateTime: head.GetCommitTime(), Metadata: copyMetadata(head),
 	}
+	if summary.UpdateTime != head.UpdateTime {
+		summary.WriteTime = head.UpdateTime
+	}
+	return summary
 }

@@ -106,7 +106,7 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     },
     {
       listPartition: {
-        sessions: [{ sessionId: "\ufeff😀", version, updateTime, metadata, sortPrefix: "7f" }],
+        sessions: [{ sessionId: "\ufeff😀", version, updateTime, metadata, sortPrefix: "7f", writeTime: 1n }],
         hasMore: integer > 0,
         lastHash,
         lastScannedId: "é",

@@ -362,18 +362,20 @@ class ListRequest(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., order: _Optional[_Union[ListOrder, str]] = ...) -> None: ...
 
 class SessionSummary(_message.Message):
-    __slots__ = ("session_id", "version", "update_time", "metadata", "sort_prefix")
+    __slots__ = ("session_id", "version", "update_time", "metadata", "sort_prefix", "write_time")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     UPDATE_TIME_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
     SORT_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    WRITE_TIME_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     version: int
     update_time: int
     metadata: bytes
     sort_prefix: str
-    def __init__(self, session_id: _Optional[str] = ..., version: _Optional[int] = ..., update_time: _Optional[int] = ..., metadata: _Optional[bytes] = ..., sort_prefix: _Optional[str] = ...) -> None: ...
+    write_time: int
+    def __init__(self, session_id: _Optional[str] = ..., version: _Optional[int] = ..., update_time: _Optional[int] = ..., metadata: _Optional[bytes] = ..., sort_prefix: _Optional[str] = ..., write_time: _Optional[int] = ...) -> None: ...
 
 class ListResponse(_message.Message):
     __slots__ = ("sessions", "cursor")

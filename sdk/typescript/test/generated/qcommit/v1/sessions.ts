@@ -338,6 +338,8 @@ export interface SessionSummary {
   metadata: Uint8Array;
   /** A list ascends by the sort key, which is sort_prefix followed by session_id. It is empty in the order by ID. */
   sortPrefix: string;
+  /** Unless 0, the time of the last commit, from which the retention counts. update_time is then its original_time. */
+  writeTime: bigint;
 }
 
 export interface ListResponse {
@@ -2768,7 +2770,7 @@ export const ListRequest: MessageFns<ListRequest> = {
 };
 
 function createBaseSessionSummary(): SessionSummary {
-  return { sessionId: "", version: 0n, updateTime: 0n, metadata: new Uint8Array(0), sortPrefix: "" };
+  return { sessionId: "", version: 0n, updateTime: 0n, metadata: new Uint8Array(0), sortPrefix: "", writeTime: 0n };
 }
 
 export const SessionSummary: MessageFns<SessionSummary> = {
@@ -2793,6 +2795,12 @@ export const SessionSummary: MessageFns<SessionSummary> = {
     }
     if (message.sortPrefix !== "") {
       writer.uint32(42).string(message.sortPrefix);
+    }
+    if (message.writeTime !== 0n) {
+      if (BigInt.asIntN(64, message.writeTime) !== message.writeTime) {
+        throw new globalThis.Error("value provided for field message.writeTime of type int64 too large");
+      }
+      writer.uint32(48).int64(message.writeTime);
     }
     return writer;
   },
@@ -2848,6 +2856,14 @@ export const SessionSummary: MessageFns<SessionSummary> = {
             }
 
             message.sortPrefix = reader.string();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.writeTime = reader.int64() as bigint;
             continue;
           }
         }
