@@ -56,7 +56,7 @@ func (s *Server) isOriginAllowed(request *http.Request, access httpAccess) bool 
 // attaches no cookie, password or client certificate by itself.
 func shareResponse(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Access-Control-Allow-Origin", request.Header.Get("Origin"))
-	writer.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+	writer.Header().Set("Access-Control-Expose-Headers", "Retry-After, "+clusterHeader)
 	writer.Header().Set("Vary", "Origin")
 }
 

@@ -121,6 +121,12 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 		s.writeError(writer, request, err, http.StatusMethodNotAllowed)
 		return
 	}
+	if route.access == accessSessions || route.access == accessWatch {
+		if err := s.checkCluster(writer, request); err != nil {
+			s.writeError(writer, request, err, 0)
+			return
+		}
+	}
 	principal, denial := s.authorizeHTTP(request, route.access)
 	var err error = denial
 	if denial == nil {

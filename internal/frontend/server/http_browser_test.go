@@ -98,3 +98,21 @@ func TestHTTPAcceptsProtobuf(t *testing.T) {
 		t.Errorf("messages = %q; expected %q", page.Messages, commit.Messages)
 	}
 }
+
+func TestRequestForAnotherClusterIsRefused(t *testing.T) {
+	const ownCluster = "0000000000000005-0000000000000007"
+	f := startFixture(t, fixtureOptions{GetRoutes: func() *pb.Routes { return &pb.Routes{ClusterId: 7, OriginId: 5} }})
+	for cluster, expectedStatus := range map[string]int{
+		"": 200, ownCluster: 200, "0000000000000005-0000000000000008": 503,
+	} {
+		for path, method := range map[string]string{
+			"/v1/commit": "POST", "/v1/ping": "GET", "/v1/watch?session_id=a": "HEAD",
+		} {
+			result := f.request(method, path, bytes.NewBufferString(`{"session_id":"a"}`), "Qcommit-Cluster", cluster)
+			if result.status != expectedStatus || result.header.Get("Qcommit-Cluster") != ownCluster {
+				t.Errorf("%s for cluster %q has status %d and headers %v; expected %d and the node's cluster",
+					path, cluster, result.status, result.header, expectedStatus)
+			}
+		}
+	}
+}

@@ -27,6 +27,7 @@ import { iteratePages, watchPages } from "./page-reader.js";
 import type { Transport } from "./transport.js";
 import type * as types from "./types.js";
 import { maxCommitSize, parseListCursor, validateKey, validateSessionId } from "./validation.js";
+import { createWatchIterator } from "./watch-iterator.js";
 import { getResult, type pb } from "./wire.js";
 import { Writer } from "./writer.js";
 import { acquireOwnEpoch } from "./writer-acquisition.js";
@@ -172,17 +173,16 @@ export class QcommitClient {
    * ends after the last page of a closed one. To resume, pass the last page's `cursor`.
    */
   watch(sessionId: string, options: types.WatchOptions = {}): AsyncGenerator<types.WatchPage, void> {
-    return this.#watchSession(sessionId, copyOptions(options, watchSchema));
+    return createWatchIterator(options, watchSchema, (validOptions) => this.#watchSession(sessionId, validOptions));
   }
 
-  async *#watchSession(sessionId: string, options: types.WatchOptions): AsyncGenerator<types.WatchPage, void> {
-    validateOptions(options, watchSchema);
+  #watchSession(sessionId: string, options: types.WatchOptions): AsyncGenerator<types.WatchPage, void> {
     validateSessionId(sessionId);
     const hash = this.#transport.hashId(sessionId);
     const { cursor, timeoutMs, signal, ...range } = options;
     const start = cursor ? { ...range, ...parseCursor(hash, cursor), lastCount: undefined } : range;
     const subscribe = (read: pb.ReadRequest) => this.#transport.subscribe({ read }, sessionId, { timeoutMs, signal });
-    yield* watchPages(sessionId, subscribe, createCursorFormatter(hash), start);
+    return watchPages(sessionId, subscribe, createCursorFormatter(hash), start);
   }
 
   /**
@@ -190,12 +190,11 @@ export class QcommitClient {
    * session's newest version. The first page shows that the watch has started. To resume, pass the last page's `cursor`.
    */
   watchPrefix(prefix: string, options: types.WatchPrefixOptions = {}): AsyncGenerator<types.ChangePage, void> {
-    return this.#watchPrefix(prefix, copyOptions(options, watchPrefixSchema));
+    return createWatchIterator(options, watchPrefixSchema, (validOptions) => this.#watchPrefix(prefix, validOptions));
   }
 
   async *#watchPrefix(prefix: string, options: types.WatchPrefixOptions): AsyncGenerator<types.ChangePage, void> {
     validateKey("prefix", prefix);
-    validateOptions(options, watchPrefixSchema);
     for (let { cursor = "" } = options; ;) {
       const skipExisting = cursor === "" && options.skipExisting === true;
       const watchPrefix = { prefix, cursor, skipExisting, pushCredit: prefixPushCredit };

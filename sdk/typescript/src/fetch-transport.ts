@@ -2,6 +2,7 @@
 // of an edge runtime can share a client although each can use only its own timers and sockets.
 import { AttemptSlots } from "./attempt-slots.js";
 import { Call, closedReason, defaultTimeoutMs, minAttemptDurationMs, roundDuration } from "./call.js";
+import { ClusterBinding } from "./cluster-binding.js";
 import { createCursorFormatter } from "./cursor.js";
 import { decodeResult } from "./decoding.js";
 import { encodeOperation } from "./encoding.js";
@@ -47,6 +48,7 @@ type StreamResponse = pb.Response & { stream?: EventStream };
 export class FetchTransport implements Transport {
   readonly canPipeline = false;
   readonly hashId = computeXxh64;
+  readonly #binding = new ClusterBinding();
   readonly #endpoints: HttpEndpoint[];
   #endpointIndex: number;
   readonly #limit: InFlightLimit;
@@ -56,7 +58,7 @@ export class FetchTransport implements Transport {
   readonly #lastWrites = new Map<string, LastWrite>();
 
   constructor(private readonly options: ClientOptions) {
-    this.#endpoints = options.endpoints.map((url) => new HttpEndpoint(url, options));
+    this.#endpoints = options.endpoints.map((url) => new HttpEndpoint(url, options, this.#binding));
     this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
     this.#limit = new InFlightLimit(options);
   }
@@ -225,6 +227,8 @@ export class FetchTransport implements Transport {
       ? startPrefixStream(this.#endpoint, watchPrefix, interruption, timeoutMs)
       : postOperation(this.#endpoint, call, interruption, timeoutMs));
     if (!("code" in result)) return result;
+    const { lastCluster } = this.#endpoints[index] as HttpEndpoint;
+    if (this.#binding.isRestore(lastCluster)) await interruption.wait(Infinity, this.#followRestore(lastCluster));
     if (isLeaderFailure(result) && this.#endpointIndex === index && interruption.reason === undefined) {
       this.#endpointIndex = (index + 1) % this.#endpoints.length;
     }
@@ -233,15 +237,29 @@ export class FetchTransport implements Transport {
     if (result.code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED) result.isExpired = false;
     return result;
   }
+
+  /** Binds the client to `restore`, unless an endpoint answers for its cluster. */
+  async #followRestore(restore: string): Promise<void> {
+    const { cluster } = this.#binding;
+    const interruptions = this.#endpoints.map(() => new Interruption(Infinity));
+    const pings = this.#endpoints.map(async (endpoint, index) => {
+      const request = { path: "ping", silenceTimeoutMs: maxAttemptTimeoutMs };
+      const result = await endpoint.exchange(request, interruptions[index] as Interruption);
+      if ("code" in result && !isAccessFailure(result)) throw convertFailure(result);
+    });
+    await Promise.any(pings).catch(() => {
+      if (this.#binding.cluster === cluster) this.#binding.cluster = restore;
+    });
+    for (const interruption of interruptions) interruption.interrupt("an endpoint has answered");
+  }
 }
 
 /**
- * A browser sends a request again if a reused connection closes without a response, and returns only the second
- * response. Most errors follow the node's search for the commit ID or sequence, and so still cover the first request.
+ * A browser or a proxy can send a request again if its connection closes without a response, and returns only the
+ * second response. Most errors follow the node's search for the commit ID or sequence, and so still cover the first request.
  */
 function mayHideAppliedRequest({ commitId }: Call, failure: pb.Error): boolean {
-  const userAgent = (globalThis as { navigator?: { userAgent: string } }).navigator?.userAgent ?? "Node.js";
-  if (commitId === undefined || userAgent.startsWith("Node.js")) return false;
+  if (commitId === undefined || "isUnsent" in failure) return false;
   const isSequenceForgotten = failure.code === pb.ErrorCode.ERROR_CODE_WRITER_FENCED && commitId === "";
   return isSequenceForgotten || isLeaderFailure(failure) || isBackpressure(failure);
 }

@@ -1,3 +1,4 @@
+import { type ClusterBinding, clusterHeader } from "./cluster-binding.js";
 import { decodeFailure } from "./decoding.js";
 import type { Interruption } from "./interruption.js";
 import type { ClientOptions } from "./types.js";
@@ -13,6 +14,22 @@ const proxyRefusalCodes: Record<number, pb.ErrorCode | undefined> = {
   413: pb.ErrorCode.ERROR_CODE_TOO_LARGE,
 };
 
+/** The failure of a request that has certainly not left this machine. */
+export interface UnsentFailure extends pb.Error {
+  isUnsent: true;
+}
+
+/** Next.js can cache even a POST. With an old compatibility date, workerd refuses the option, and caches no POST. */
+function getCacheOption(): RequestInit {
+  const option = { cache: "no-store" } as RequestInit;
+  try {
+    new Request("http://localhost/", option);
+    return option;
+  } catch {
+    return {};
+  }
+}
+
 export interface HttpRequest {
   /** The part of the URL after `/v1/`. */
   path: string;
@@ -27,10 +44,17 @@ export interface HttpRequest {
 /** The base URL of a node's HTTP port, or of a proxy for it. */
 export class HttpEndpoint {
   readonly url: string;
+  /** The cluster that the last response has named. */
+  lastCluster: string | undefined;
+  readonly #cacheOption = getCacheOption();
   readonly #authorization: Record<string, string>;
   readonly #fetch: ClientOptions["fetch"];
 
-  constructor(url: string, options: ClientOptions) {
+  constructor(
+    url: string,
+    options: ClientOptions,
+    private readonly binding: ClusterBinding,
+  ) {
     this.url = url.replace(/\/+$/, "");
     const token = parseToken(options.token);
     this.#authorization = token === "" ? {} : { Authorization: `Bearer ${token}` };
@@ -61,17 +85,22 @@ export class HttpEndpoint {
     }
   }
 
-  sendRequest(
+  async sendRequest(
     { path, body, nodeTimeoutMs }: Omit<HttpRequest, "silenceTimeoutMs">,
     signal: AbortSignal,
   ): Promise<Response> {
     const headers: Record<string, string> = { ...this.#authorization, "Content-Type": protobufType };
     if (nodeTimeoutMs !== undefined) headers["Qcommit-Timeout-Ms"] = String(nodeTimeoutMs);
+    if (this.binding.cluster !== undefined) headers[clusterHeader] = this.binding.cluster;
     // A browser's fetch fails if it is called as a method of another object.
     const sendRequest = this.#fetch ?? fetch;
     // A redirect could turn a POST into a GET.
     const init = { method: body ? "POST" : "GET", headers, body, signal, redirect: "manual" as const };
-    return sendRequest(`${this.url}/v1/${path}`, init);
+    this.lastCluster = undefined;
+    const response = await sendRequest(`${this.url}/v1/${path}`, { ...init, ...this.#cacheOption });
+    this.lastCluster = response.headers.get(clusterHeader) ?? undefined;
+    if (response.ok) this.binding.cluster ??= this.lastCluster;
+    return response;
   }
 
   convertFailure({ status, ok, headers }: Response, body: Buffer): pb.Error {
@@ -81,25 +110,33 @@ export class HttpEndpoint {
     return createFailure(`${message}: ${text}`, proxyRefusalCodes[status] ?? pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
   }
 
-  convertNetworkError(error: unknown, signal: AbortSignal): pb.Error {
+  convertNetworkError(error: unknown, signal: AbortSignal): pb.Error | UnsentFailure {
     if (signal.aborted) return createFailure(`no response from ${this.url}`, pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
     // Only Node.js reports the step that has failed. A browser does not even distinguish a refused origin.
     const { cause } = error as { cause?: NodeJS.ErrnoException };
     const isUnsent = cause?.code === "ECONNREFUSED" || cause?.syscall === "getaddrinfo";
-    const code = isUnsent ? pb.ErrorCode.ERROR_CODE_UNAVAILABLE : pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN;
     const advice = "location" in globalThis ? " (if the node is reachable, check its --allowed-origins)" : "";
-    return createFailure(`${this.url}: ${cause?.message || cause?.code || String(error)}${advice}`, code);
+    const message = `${this.url}: ${cause?.message || cause?.code || String(error)}${advice}`;
+    if (isUnsent) return { ...createFailure(message), isUnsent };
+    return createFailure(message, pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN);
   }
 }
 
 /** Returns a function that reads the next chunk, or undefined at the end. It fails once `signal` is aborted. */
 export function createBodyReader(response: Response, signal: AbortSignal): () => Promise<Uint8Array | undefined> {
   const reader = response.body?.getReader() as ReadableStreamDefaultReader<Uint8Array> | undefined;
+  let isRead = false;
+  // The fetch of React Native and of other polyfills has no body stream.
+  const readWholeBody = async () => {
+    if (isRead) return undefined;
+    isRead = true;
+    return new Uint8Array(await response.arrayBuffer());
+  };
   // In Node.js, the abort of a completely received body neither fails nor ends its reads.
   signal.addEventListener("abort", () => void reader?.cancel().catch(() => undefined));
   return async () => {
     signal.throwIfAborted();
-    const chunk = (await reader?.read())?.value;
+    const chunk = reader ? (await reader.read()).value : await readWholeBody();
     signal.throwIfAborted();
     return chunk;
   };

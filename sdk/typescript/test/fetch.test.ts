@@ -1,6 +1,6 @@
 // What only the transport over fetch does. Its option `fetch` stands for the network and for proxies.
 import { setTimeout } from "node:timers/promises";
-import { expect, onTestFinished, test, vi } from "vitest";
+import { expect, test, vi } from "vitest";
 import loadXxhash from "xxhash-wasm";
 import * as qcommit from "../src/index.js";
 import { computeXxh64 } from "../src/xxh64.js";
@@ -63,9 +63,7 @@ test("reports a refusal after a lost response as an unknown outcome", async () =
   expect(decodeMessages(await cluster.client.readAll("refused"))).toEqual(["a", "b"]);
 });
 
-test("allows for a request that a browser has sent twice", async () => {
-  vi.stubGlobal("navigator", { userAgent: "Mozilla/5.0" });
-  onTestFinished(() => void vi.unstubAllGlobals());
+test("allows for a request that a browser or a proxy has sent twice", async () => {
   const resendAfterTakeover: Fetch = async (url, init) => {
     await fetch(url, init);
     await cluster.client.acquireWriter("resent");
@@ -76,6 +74,66 @@ test("allows for a request that a browser has sent twice", async () => {
   await expect(writer.commit(["stored"])).rejects.toMatchObject({ code: "outcome_unknown", isFenced: true });
   await expect(client.commit("resent", ["a"], { expectedVersion: 0 })).rejects.toThrow(qcommit.VersionConflictError);
   await expect(client.commit("resent", ["a"], { timeoutMs: 300 })).rejects.toThrow(qcommit.OutcomeUnknownError);
+});
+
+test("reports that a write had no effect if no connection was opened", async () => {
+  const deadUrl = `http://127.0.0.1:${await findFreePort()}`;
+  const refusal = await fetch(deadUrl).then(
+    () => new Error("the port is in use"),
+    (error: unknown) => error as Error,
+  );
+  const client = await connectWithSteps(...Array<Fetch>(50).fill(() => Promise.reject(refusal)));
+  await expect(client.commit("unsent", ["a"], { timeoutMs: 300 })).rejects.toThrow(qcommit.UnavailableError);
+});
+
+test("reads a response that has no body stream", async () => {
+  const sendRequest: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    const content = await response.arrayBuffer();
+    return Object.assign(new Response(null, response), { arrayBuffer: () => Promise.resolve(content) });
+  };
+  const client = await cluster.connect({ endpoints: cluster.urls, fetch: sendRequest });
+  expect(await client.commit("unstreamed", ["a"])).toMatchObject({ nextIndex: 1 });
+  expect(decodeMessages(await client.readAll("unstreamed"))).toEqual(["a"]);
+  await expect(client.stat("missing")).rejects.toThrow(qcommit.NotFoundError);
+});
+
+test("opts out of the cache of a framework", async () => {
+  const sendRequest = vi.fn<Fetch>(fetch);
+  await (await cluster.connect({ endpoints: cluster.urls, fetch: sendRequest })).readAll("uncached");
+  for (const [, init] of sendRequest.mock.calls) expect(init).toMatchObject({ cache: "no-store" });
+});
+
+test("uses no other cluster, and a restore only while its own is silent", async () => {
+  const [own, restore, unrelated] = ["a-1", "a-2", "b-3"];
+  const clusters = new Map([
+    ["first.test", own],
+    ["second.test", own],
+  ]);
+  // It stands for nodes of several clusters. A flush has an empty response.
+  const flushed: string[] = [];
+  const sendRequest: Fetch = (url, { headers }) => {
+    const name = clusters.get(new URL(url).host);
+    if (name === undefined) return Promise.reject(new TypeError("Failed to fetch"));
+    const isAccepted = (new Headers(headers).get("Qcommit-Cluster") ?? name) === name;
+    if (isAccepted && url.endsWith("/flush")) flushed.push(name);
+    const unavailable = new Uint8Array([8, 9]);
+    const responseHeaders = { "Content-Type": "application/protobuf", "Qcommit-Cluster": name };
+    const status = isAccepted ? 200 : 503;
+    return Promise.resolve(new Response(isAccepted ? null : unavailable, { status, headers: responseHeaders }));
+  };
+  const client = await cluster.connect({ endpoints: ["http://first.test", "http://second.test"], fetch: sendRequest });
+  for (const other of [unrelated, restore]) {
+    await client.flush();
+    clusters.set("first.test", other).set("second.test", own);
+    await client.flush();
+    clusters.set("first.test", own).set("second.test", other);
+  }
+  clusters.set("first.test", unrelated).delete("second.test");
+  await expect(client.flush(undefined, { timeoutMs: 300 })).rejects.toThrow(qcommit.UnavailableError);
+  clusters.set("first.test", restore);
+  await client.flush();
+  expect(flushed).toEqual([own, own, own, own, restore]);
 });
 
 test("watches by long polls if a proxy withholds event streams", async () => {

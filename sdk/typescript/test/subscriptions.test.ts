@@ -155,3 +155,20 @@ test("watches continue through a split, a silent leader and a kill", async () =>
   controller.abort();
   expect(await watches).toMatchObject([{ reason: { code: "unavailable" } }, { reason: { code: "unavailable" } }]);
 });
+
+test.each(["watch", "watchPrefix"] as const)("%s ends by return and throw while a page is awaited", async (method) => {
+  await cluster.client.commit(`idle/${method}`, ["a"]);
+  const startIdleWatch = async () => {
+    const pages = cluster.client[method](`idle/${method}`);
+    await pages.next();
+    return { pages, pending: pages.next() };
+  };
+  const returned = await startIdleWatch();
+  expect(await Promise.all([returned.pages.return(), returned.pending])).toMatchObject([
+    { done: true },
+    { done: true },
+  ]);
+  const [thrown, reason] = [await startIdleWatch(), new Error("the tab is closed")];
+  await expect(thrown.pages.throw(reason)).rejects.toBe(reason);
+  expect(await thrown.pending).toMatchObject({ done: true });
+});

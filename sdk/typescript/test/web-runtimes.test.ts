@@ -32,7 +32,7 @@ const expectedScenarioResult = {
 
 describe("in workerd", () => {
   /** Returns a function that sends a request to the Worker. That can reach only the loopback address. */
-  async function startWorker(fileName: string, compatibilityFlag = "no_nodejs_compat") {
+  async function startWorker(fileName: string, compatibilityFlag = "no_nodejs_compat", date = "2026-04-01") {
     const [port, configPath] = [await web.findFreePort(), join(cluster.directory, "workerd.capnp")];
     await writeFile(join(cluster.directory, "worker.js"), await web.bundleModule(fileName, "workerd"));
     const config = `using Workerd = import "/workerd/workerd.capnp";
@@ -41,7 +41,7 @@ describe("in workerd", () => {
           (name = "internet", network = (allow = ["127.0.0.1/32"])),
           (name = "main", worker = (
             modules = [(name = "worker.js", esModule = embed "worker.js")],
-            compatibilityDate = "2026-04-01", compatibilityFlags = ["${compatibilityFlag}"]))],
+            compatibilityDate = "${date}", compatibilityFlags = ["${compatibilityFlag}"]))],
         sockets = [(name = "http", address = "127.0.0.1:${port}", http = (), service = "main")]);`;
     await writeFile(configPath, config);
     const workerdPath = (createRequire(import.meta.url)("workerd") as { default: string }).default;
@@ -56,6 +56,11 @@ describe("in workerd", () => {
 
   test("the client works without Node.js compatibility", async () => {
     const sendRequest = await startWorker("client-worker.js");
+    expect(await sendRequest({})).toEqual(expectedScenarioResult);
+  });
+
+  test("the client works where fetch refuses the option cache", async () => {
+    const sendRequest = await startWorker("client-worker.js", "cache_option_disabled", "2024-01-01");
     expect(await sendRequest({})).toEqual(expectedScenarioResult);
   });
 

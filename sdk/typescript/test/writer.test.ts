@@ -31,12 +31,14 @@ describe("in a cluster", () => {
     const successor = await client.acquireWriter("fenced");
     expect(successor.acquisition.nextIndex).toBe(1);
     await stalled.append(["stale"]);
-    await expect(stalled.flush()).rejects.toBeInstanceOf(qcommit.WriterFencedError);
-    await expect(stalled.append(["stale"])).rejects.toBeInstanceOf(qcommit.WriterFencedError);
+    // A proxy may have repeated a request that was applied before the takeover.
+    const fenced = isOverFetch ? { name: "OutcomeUnknownError", isFenced: true } : { name: "WriterFencedError" };
+    await expect(stalled.flush()).rejects.toMatchObject(fenced);
+    await expect(stalled.append(["stale"])).rejects.toMatchObject(fenced);
     await expect(client.delete("fenced", { writerEpoch: stalled.epoch })).rejects.toThrow(qcommit.WriterFencedError);
     expect(await readMessages("fenced")).toEqual(["a"]);
     expect(await client.delete("fenced", { writerEpoch: successor.epoch })).toBe(true);
-    await expect(successor.commit(["b"])).rejects.toBeInstanceOf(qcommit.WriterFencedError);
+    await expect(successor.commit(["b"])).rejects.toMatchObject(fenced);
     await expect(client.stat("fenced")).rejects.toBeInstanceOf(qcommit.NotFoundError);
   });
 
