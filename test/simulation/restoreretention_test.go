@@ -38,7 +38,6 @@ func TestRestoredClusterKeepsSessionWithUnflushedCommit(t *testing.T) {
 	})
 }
 
-// finishRestore checks that the extraction still finds the session.
 func TestRestoredClusterKeepsSessionWhoseTTLWasRemovedByAnUnflushedCommit(t *testing.T) {
 	configure := func(s *settings) {
 		useCurrentBinaries(s)
@@ -52,8 +51,12 @@ func TestRestoredClusterKeepsSessionWhoseTTLWasRemovedByAnUnflushedCommit(t *tes
 		s.createExpiringSession("kept", 0)
 		r := s.startRestoration()
 		s.requireSuccess(r.attemptRestore(true))
-		s.sleep(3 * ttl)
 		r.finishRestore()
+		s.sleep(3 * ttl)
+		reader := s.newClient()
+		if head, err := reader.statTurn(&turn{id: "kept"}); head == nil {
+			s.fail("stat returned no head and the error %v after three TTLs, expected the restored session", err)
+		}
 		// The final checks commit, and their wait for an empty buffer times out before FlushInterval.
 		s.main.Go(func() {
 			s.sleep(30 * time.Second)

@@ -29,7 +29,7 @@ function convertValue(value: unknown, name = ""): unknown {
   if ("messages" in value && "clusterId" in value && typeof value.clusterId === "bigint") {
     return convertValue({ ...value, clusterId: value.clusterId.toString(16).padStart(16, "0") });
   }
-  const entries = Object.entries(value).filter(([key]) => key !== "payloads" && key !== "requiredSize");
+  const entries = Object.entries(value).filter(([key]) => !["payloads", "requiredSize", "writeTime"].includes(key));
   return Object.fromEntries(entries.map(([key, property]) => [key, convertValue(property, key)]));
 }
 
