@@ -86,7 +86,8 @@ func printRecovery(output io.Writer, response *pb.RecoverResponse) {
 	}
 	if len(response.Groups) == 0 && len(response.WaitingGroups) > 0 {
 		fmt.Fprintln(output,
-			"No acknowledged commit is lost, unless a restarted node's disk is damaged or an older copy.")
+			"No acknowledged commit is lost, unless a restarted node's disk is damaged or an older copy.\n"+
+				"Because that is possible, these partitions end their writer epochs, and their versions jump.")
 	} else {
 		printRecoveredGroups(output, "without a quorum", response.Groups)
 	}

@@ -65,7 +65,8 @@ type Partitions interface {
 	ListPendingManifests() []*format.Manifest
 	// PublishPendingManifests runs in any task.
 	PublishPendingManifests(ctx context.Context, manifests []*format.Manifest) error
-	ForcePartition(firstHash, generation uint64, forced replication.ForcedLog)
+	ForcePartition(firstHash uint64, forced replication.ForcedLog)
+	ExtendPartition(firstHash uint64, forced replication.ForcedLog)
 	// CompareLogWithBucket runs in any task.
 	CompareLogWithBucket(ctx context.Context, firstHash uint64) error
 }

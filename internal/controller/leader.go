@@ -13,7 +13,6 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
 )
 
 // leaderEnvironment is all that a leader uses of its node. It outlives the terms.
@@ -193,7 +192,7 @@ func (l *leader) takeStep() {
 // followTermGaps starts a new epoch after each start of an unverified quorum. Its disks may be old, and the absent
 // voter may then return with a higher version of the map, which every node would prefer to this controller's.
 func (l *leader) followTermGaps(draft *clustermap.Draft) {
-	if epoch := l.term - l.term%replication.TermGap; epoch > draft.Epoch {
+	if epoch := clustermap.GetTermEpoch(draft.Epoch, l.term); epoch > draft.Epoch {
 		draft.Epoch, draft.IsChanged = epoch, true
 	}
 }

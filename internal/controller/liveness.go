@@ -125,10 +125,11 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 	if record == nil && l.observations.reports[reported.Id].GetIsStoreUnconfirmed() {
 		// A restore finds and fences a cluster at the addresses that the store records. With at most one
 		// other address, every quorum includes a node that it reaches.
-		if !isReplacement && slices.ContainsFunc(draft.Nodes, occupiesUnrecordedAddress) {
+		hasUnrecordedAddress = addressOwner == nil ||
+			clustermap.HasLeft(addressOwner) || addressOwner.HasUnrecordedAddress
+		if hasUnrecordedAddress && !isReplacement && slices.ContainsFunc(draft.Nodes, occupiesUnrecordedAddress) {
 			return
 		}
-		hasUnrecordedAddress = !isReplacement || addressOwner.HasUnrecordedAddress
 	}
 	node := draft.EditNode(reported)
 	node.State = controllerpb.NodeState_ACTIVE

@@ -120,7 +120,8 @@ func (r *localReplicas) sampleUtilization(busyTime time.Duration) {
 }
 
 func haveEqualRoutes(a, b *controllerpb.GroupReport) bool {
-	return a.FirstHash == b.FirstHash && a.Depth == b.Depth && a.Membership.GetIndex() == b.Membership.GetIndex() &&
+	return a.FirstHash == b.FirstHash && a.Depth == b.Depth &&
+		replication.CompareMemberships(a.Membership, b.Membership) == 0 &&
 		a.LeaderNodeId == b.LeaderNodeId && a.IsLeading == b.IsLeading && a.WaitReason == b.WaitReason
 }
 
@@ -154,7 +155,7 @@ func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replicati
 		host.SetAddress(member.NodeId, clusterMap.GetMemberAddress(member))
 	}
 	// A map that has not seen the replica's membership may hold a target from before that change.
-	if record == nil || record.Membership.GetIndex() < group.Membership().Index {
+	if record == nil || replication.CompareMemberships(record.Membership, group.Membership()) < 0 {
 		return
 	}
 	var target replication.Target

@@ -134,6 +134,11 @@ func (a *Agent) CheckPreviousAddress(ctx context.Context) error {
 	return a.ownership.CheckPreviousAddress(ctx)
 }
 
+// WaitForRecoveryDecision is ownership.Monitor.WaitForRecoveryDecision. It precedes Run.
+func (a *Agent) WaitForRecoveryDecision(ctx context.Context) {
+	a.ownership.WaitForRecoveryDecision(ctx)
+}
+
 // SetOldLogs must be called before Run, and after each change.
 func (a *Agent) SetOldLogs(logs bootstrap.OldLogs) { a.joiner.SetOldLogs(logs) }
 

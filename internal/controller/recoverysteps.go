@@ -53,7 +53,7 @@ type recoveryExecutor struct {
 	publication manifestPublication
 }
 
-// handleForceGroups answers once the forced memberships are durable.
+// handleForceGroups answers once the forced memberships and the extended logs are durable.
 func (r *recoveryExecutor) handleForceGroups(request *message) {
 	host, loss := r.host, request.GetForceGroups()
 	host.Post(func() {
@@ -73,8 +73,12 @@ func (r *recoveryExecutor) handleForceGroups(request *message) {
 			if group.FirstHash == GroupID {
 				host.FindLoop(GroupID).GroupSet().ForceMembership(GroupID, forced)
 			} else {
-				r.partitions.ForcePartition(group.FirstHash, loss.Generation, forced)
+				r.partitions.ForcePartition(group.FirstHash, forced)
 			}
+		}
+		for _, group := range loss.ExtendedGroups {
+			forced := replication.ForcedLog{HighestTerm: group.HighestTerm, Generation: loss.Generation}
+			r.partitions.ExtendPartition(group.FirstHash, forced)
 		}
 		host.AfterSync(func() { r.endpoint.Respond(request, &message{}) })
 	})

@@ -165,7 +165,7 @@ func (l *leader) serveSplit(draft *clustermap.Draft, requested *clustermap.Group
 func (l *leader) serveLoss(draft *clustermap.Draft, loss *controllerpb.LostNodes) *message {
 	isRecorded := l.clusterMap.Epoch > loss.GetMapEpoch()
 	if !isRecorded {
-		draft.Epoch, draft.IsChanged = loss.GetMapEpoch()+1, true
+		draft.Epoch, draft.IsChanged = max(draft.Epoch, loss.GetMapEpoch()+1), true
 	}
 	for _, id := range loss.GetNodeIds() {
 		if node := l.clusterMap.GetNode(id); node == nil || !clustermap.IsExcluded(node) {

@@ -19,6 +19,7 @@ func (n *Node) startGuard() error {
 	})
 	err := n.guard.WaitUntilStartIsAllowed(n.ctx)
 	if err == nil {
+		n.agent.WaitForRecoveryDecision(n.ctx)
 		err = n.agent.CheckPreviousAddress(n.ctx)
 	}
 	if err != nil {

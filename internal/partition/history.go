@@ -7,18 +7,32 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// ForcePartition makes the local replica the only member of its partition, which continues in generation.
-func (s *Shard) ForcePartition(firstHash, generation uint64, forced replication.ForcedLog) {
+// ForcePartition makes the local replica the only member of its partition, which continues in forced.Generation.
+func (s *Shard) ForcePartition(firstHash uint64, forced replication.ForcedLog) {
+	if s.addRecoveryEntries(firstHash, &forced) {
+		s.host.GroupSet().ForceMembership(firstHash, forced)
+	}
+}
+
+// ExtendPartition makes a partition that keeps its members continue from the local log, in forced.Generation.
+func (s *Shard) ExtendPartition(firstHash uint64, forced replication.ForcedLog) {
+	if s.addRecoveryEntries(firstHash, &forced) {
+		s.host.GroupSet().ExtendLog(firstHash, forced)
+	}
+}
+
+// addRecoveryEntries completes forced. It returns false if the node has no state of the partition.
+func (s *Shard) addRecoveryEntries(firstHash uint64, forced *replication.ForcedLog) bool {
 	p := s.findPartition(firstHash)
 	if p == nil || p.state.Group.ID() != firstHash {
-		return
+		return false
 	}
-	// The seal flushes the commits that now have one copy.
+	// The seal flushes the commits that have lost a copy.
 	forced.Entries = [][]byte{
-		logentry.EncodeRecovery(generation, s.node.Runtime.Uint64()), logentry.AppendHeader(nil, logentry.Seal),
+		logentry.EncodeRecovery(forced.Generation, s.node.Runtime.Uint64()), logentry.AppendHeader(nil, logentry.Seal),
 	}
 	forced.StateIndex = p.state.Manifest.LogIndex
-	s.host.GroupSet().ForceMembership(firstHash, forced)
+	return true
 }
 
 // hasUnpublishedGeneration is true while a late manifest of the lost replicas could still stop the partition.

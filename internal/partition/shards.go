@@ -107,8 +107,13 @@ func (s *Shards) IsManifestStored(firstHash uint64) bool {
 }
 
 // ForcePartition is that of Shard.
-func (s *Shards) ForcePartition(firstHash, generation uint64, forced replication.ForcedLog) {
-	s.findShard(firstHash).ForcePartition(firstHash, generation, forced)
+func (s *Shards) ForcePartition(firstHash uint64, forced replication.ForcedLog) {
+	s.findShard(firstHash).ForcePartition(firstHash, forced)
+}
+
+// ExtendPartition is that of Shard.
+func (s *Shards) ExtendPartition(firstHash uint64, forced replication.ForcedLog) {
+	s.findShard(firstHash).ExtendPartition(firstHash, forced)
 }
 
 // GetReports describes the replicas that have state, sorted by first hash.

@@ -12,6 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/session"
 	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
@@ -27,19 +28,25 @@ type unappliedLog struct {
 	log *logstore.Group
 	// firstIndex and lastIndex are inclusive.
 	firstIndex, lastIndex uint64
-	lineage               bucket.Lineage
+	// appliedVersion is the last version before firstIndex.
+	appliedVersion uint64
+	lineage        bucket.Lineage
 	// rightHalves has the lineage of each group that a split among the entries will create.
 	rightHalves []bucket.Lineage
 }
 
 func (p *partition) newUnappliedLog() *unappliedLog {
 	status := p.state.Group.GetStatus()
-	return &unappliedLog{p.state.Group.Log(), status.AppliedIndex + 1, status.LastIndex, p.state.GetLineage(), nil}
+	return &unappliedLog{
+		log: p.state.Group.Log(), firstIndex: status.AppliedIndex + 1, lastIndex: status.LastIndex,
+		appliedVersion: p.state.LastVersion, lineage: p.state.GetLineage(),
+	}
 }
 
 // CompareLogWithBucket returns nil if a replica would contain the bucket's state after applying its whole
 // log, as the survivor of a recovery does. The length of the log does not decide that: a deposed leader
-// has entries of its own term at the indexes of its successor's edits. Any task may call it.
+// has entries of its own term at the indexes of its successor's edits. That state includes the flushes
+// that lack only their manifest, because a restore would adopt them. Any task may call it.
 func (s *Shard) CompareLogWithBucket(ctx context.Context, firstHash uint64) error {
 	unapplied, err := shard.RunOnLoop(ctx, s.host, sched.NoTimeout, func() (*unappliedLog, error) {
 		p := s.findPartition(firstHash)
@@ -55,12 +62,42 @@ func (s *Shard) CompareLogWithBucket(ctx context.Context, firstHash uint64) erro
 		return fmt.Errorf("read the log: %w", err)
 	}
 	stored, err := bucket.LoadManifestsSince(ctx, s.node.Store, unapplied.lineage[0])
+	if err != nil {
+		return err
+	}
 	for _, lineage := range append(unapplied.rightHalves, unapplied.lineage) {
 		if divergence := flush.DescribeDivergence(lineage, stored); divergence != "" {
 			return fmt.Errorf("%w: %s", ErrLogBehindBucket, divergence)
 		}
+		change, err := bucket.FindAdoptableChange(ctx, s.node.Runtime, s.node.Store, lineage)
+		if err == nil {
+			err = unapplied.checkHasChange(change)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// checkHasChange also compares the time of change, because a deposed leader has given its version to another write.
+func (u *unappliedLog) checkHasChange(change bucket.AdoptableChange) error {
+	if change.Version <= u.appliedVersion {
+		return nil
+	}
+	isFound := false
+	err := u.visitEntries(func(entry *raftpb.Entry) error {
+		reader := logentry.ReadRecords(entry)
+		for record := (session.Record{}); reader.ReadRecord(&record); {
+			isFound = isFound || record.Head.Version == change.Version && record.Head.UpdateTime == change.UpdateTime
+		}
+		return reader.Err
+	})
+	if err != nil || isFound {
+		return err
+	}
+	return fmt.Errorf("%w: the log lacks version %d of the uploaded flush %s",
+		ErrLogBehindBucket, change.Version, change.Key)
 }
 
 func (u *unappliedLog) visitEntries(visit func(*raftpb.Entry) error) error {

@@ -41,20 +41,7 @@ func (s *GroupSet) ForceMembership(groupID uint64, forced ForcedLog) {
 	lastTerm, lastIndex := g.getLogEnd().term, g.getLogEnd().index
 	index := max(lastIndex, forced.HighestIndex, forced.StateIndex) + 1
 	term := max(g.term+1, forced.HighestTerm+1, forced.Generation<<historyShift)
-	_, commitIndex := g.log.GetLastCommitted()
-	hardState := &raftpb.HardState{Term: &term, Vote: new(raft.None), Commit: &commitIndex}
-	var entries []*raftpb.Entry
-	for next := lastIndex + 1; next < index+uint64(max(1, len(forced.Entries))); next++ {
-		entry := &raftpb.Entry{Index: new(next), Term: &term}
-		entries = append(entries, entry)
-		if next >= index && len(forced.Entries) > 0 {
-			entry.Data = forced.Entries[next-index]
-		} else if len(entries) == paddingBatchLength {
-			g.log.Append(hardState, entries)
-			entries = nil
-		}
-	}
-	g.log.Append(hardState, entries)
+	g.appendRecoveryEntries(term, index, forced.Entries)
 	// The checkpoint is the last record, so after a crash the forced membership implies the forced entries.
 	self := &rpb.Member{ReplicaId: g.replicaID, NodeId: s.host.NodeID(), Address: s.options.Address}
 	logEnds := append(slices.Clone(g.membership.RecoveredLogEnds), &rpb.EntryPosition{Term: lastTerm, Index: lastIndex})
@@ -66,4 +53,41 @@ func (s *GroupSet) ForceMembership(groupID uint64, forced ForcedLog) {
 	g.close()
 	s.loadGroup(g.log)
 	g.logger.Warn("forced a membership with one voter", "last_index", lastIndex)
+}
+
+// ExtendLog appends forced.Entries, uncommitted, to the log of a voter that every remaining quorum includes. Their term
+// makes that log the only one that can be elected, so they precede all later commits. The term gap separates them from
+// the entries of the lost voters. It does nothing if the log has a term after forced.HighestTerm, as it has after an
+// earlier call.
+func (s *GroupSet) ExtendLog(groupID uint64, forced ForcedLog) {
+	if g := s.groups[groupID]; g != nil {
+		g.process()
+	}
+	g := s.groups[groupID]
+	if g == nil || s.host.Err() != nil || len(g.membership.Members) == 0 || g.getLogEnd().term > forced.HighestTerm {
+		return
+	}
+	term, lastIndex := max(g.term, forced.HighestTerm)+TermGap, g.getLogEnd().index
+	g.appendRecoveryEntries(term, max(lastIndex, forced.StateIndex)+1, forced.Entries)
+	g.close()
+	s.loadGroup(g.log).rejoinCheck.start(false)
+	g.logger.Warn("extended the log for a recovery", "last_index", lastIndex)
+}
+
+// appendRecoveryEntries fills the log with empty entries before index, and then appends payloads, or one empty entry.
+func (g *Group) appendRecoveryEntries(term, index uint64, payloads [][]byte) {
+	_, commitIndex := g.log.GetLastCommitted()
+	hardState := &raftpb.HardState{Term: &term, Vote: new(raft.None), Commit: &commitIndex}
+	var entries []*raftpb.Entry
+	for next := g.getLogEnd().index + 1; next < index+uint64(max(1, len(payloads))); next++ {
+		entry := &raftpb.Entry{Index: new(next), Term: &term}
+		entries = append(entries, entry)
+		if next >= index && len(payloads) > 0 {
+			entry.Data = payloads[next-index]
+		} else if len(entries) == paddingBatchLength {
+			g.log.Append(hardState, entries)
+			entries = nil
+		}
+	}
+	g.log.Append(hardState, entries)
 }

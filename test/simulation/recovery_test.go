@@ -161,7 +161,11 @@ func (s *scenario) recoverAfterMissedReplacement() error {
 	added.replaceDisk(s.newDisk())
 	s.network.filterFrame = nil
 	s.sleep(2 * time.Second)
-	_, err := s.callRecover(s.c, &pb.RecoverRequest{LostNodes: []string{s.a.address, added.address}, Force: true})
+	err := s.recoverWithoutNodes(s.c, s.a, added)
+	if isSilentHolderRefusal(err, s.b) { // C's map lacks the end of the decommissioning.
+		s.b.isDeclaredLost = true
+		err = s.recoverWithoutNodes(s.c, s.a, added, s.b)
+	}
 	return err
 }
 

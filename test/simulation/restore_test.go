@@ -355,18 +355,27 @@ func TestDeletedMarkerDoesNotReviveReplacedCluster(t *testing.T) {
 func TestIdleClusterOnlyPollsTheStore(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.sleep(2 * time.Minute)
-		pollCount := 0
+		requestReadCounts, otherCallCount := map[string]int{}, 0
 		s.store.intercept = func(call storeCall) storeOutcome {
 			if call.method == "put" || call.method == "delete" {
 				s.fail("an idle cluster made the call %v", call)
+			} else if call.key == "init/takeover" {
+				requestReadCounts[call.address]++
 			} else if call.key == "cluster.json" || strings.HasPrefix(call.key, "init/") {
-				pollCount++
+				otherCallCount++
 			}
 			return storeOutcome{}
 		}
 		s.sleep(time.Minute)
-		if pollCount == 0 || pollCount > 60 {
-			s.fail("an idle cluster made %d calls for its ownership in a minute, expected 1 to 60", pollCount)
+		for _, m := range s.machines {
+			if count := requestReadCounts[m.address]; count == 0 || count > 30 {
+				s.fail("%s read the takeover request %d times in a minute, expected 1 to 30", m.address, count)
+			}
+		}
+		// Only the controller leader reads the marker, and once its claim.
+		if otherCallCount == 0 || otherCallCount > 31 {
+			s.fail("an idle cluster made %d other calls for its ownership in a minute, expected 1 to 31",
+				otherCallCount)
 		}
 		s.store.intercept = nil
 	})

@@ -91,7 +91,10 @@ func TestLateManifestOfLostLeaderIsIgnoredAndCollected(t *testing.T) {
 		s.emptyFollowerDisks()
 		release()
 		s.sleep(time.Second)
+		s.requireErrorText(s.recoverWithoutFollowers(), "of the uploaded flush")
+		putBack := s.removeObjects(format.ObjectPrefix) // The store shows the flush as late as its manifest.
 		s.requireSuccess(s.recoverWithoutFollowers())
+		putBack()
 		s.commitToAllSessions()
 		s.requireFlush()
 		s.sleep(putDelay)

@@ -39,6 +39,8 @@ type abandonment struct {
 	request *pb.RecoverRequest
 	// members lists the answering nodes that still belong to the cluster.
 	members []*clustermap.Node
+	// claim is the bucket's record of the nodes.
+	claim *controllerpb.ClusterRecord
 	// settings is the highest revision that a member has reported.
 	settings *pb.ClusterSettings
 	response *pb.RecoverResponse
@@ -55,26 +57,22 @@ func (c *Recoverer) abandonCluster(ctx context.Context, request *pb.RecoverReque
 }
 
 // listAddresses includes the addresses in the bucket, because a map from an old disk lacks later nodes.
-func (b *abandonment) listAddresses(ctx context.Context) ([]string, error) {
-	recorded, err := b.Guard.ReadOwnerAddresses(ctx, b.Cluster.GetClusterID())
-	if err != nil {
-		return nil, err
-	}
-	addresses := append([]string{b.Address}, recorded...)
+func (b *abandonment) listAddresses() []string {
+	addresses := append([]string{b.Address}, b.claim.Addresses...)
 	for _, node := range b.Cluster.GetMap().Nodes {
 		if clustermap.OccupiesAddress(node) {
 			addresses = append(addresses, node.Address)
 		}
 	}
 	slices.Sort(addresses)
-	return slices.Compact(addresses), nil
+	return slices.Compact(addresses)
 }
 
-func (b *abandonment) findNodes(ctx context.Context) error {
-	addresses, err := b.listAddresses(ctx)
-	if err != nil {
+func (b *abandonment) findNodes(ctx context.Context) (err error) {
+	if b.claim, err = b.Guard.ReadOwnerClaim(ctx, b.Cluster.GetClusterID()); err != nil {
 		return err
 	}
+	addresses := b.listAddresses()
 	for _, name := range b.request.LostNodes {
 		if !slices.Contains(addresses, name) && b.Cluster.GetMap().FindNode(name) == nil {
 			return channel.NewRefusal("no node of the cluster has the address or ID %q, and nothing was changed; "+
@@ -112,16 +110,15 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 
 // checkLostNodes precedes every change, because the restore refuses a cluster that answers through the store.
 func (b *abandonment) checkLostNodes(ctx context.Context) error {
-	var nodeIDs []uint64
-	for _, node := range b.Cluster.GetMap().Nodes {
-		if clustermap.OccupiesAddress(node) && slices.Contains(b.response.LostAddresses, node.Address) {
-			nodeIDs = append(nodeIDs, node.Id)
-		}
-	}
-	if !b.request.Force || len(nodeIDs) == 0 {
+	if !b.request.Force {
 		return nil
 	}
-	return b.Ownership.CheckNodesAreStopped(ctx, nodeIDs)
+	isOther := func(node *clustermap.Node) bool {
+		return !clustermap.OccupiesAddress(node) || !slices.Contains(b.response.LostAddresses, node.Address)
+	}
+	request := b.Ownership.NewLossRequest(slices.DeleteFunc(listKnownNodes(b.Cluster.GetMap(), b.claim), isOther))
+	defer request.Delete(ctx)
+	return request.WaitForAnswer(ctx, len(b.claim.Addresses))
 }
 
 // storeSettings precedes the end of the logs, which have the only copy of a revision that an older bucket lacks.

@@ -1,9 +1,11 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
@@ -31,14 +33,23 @@ func (r *recovery) refreshReports(ctx context.Context) error {
 	return nil
 }
 
-// revokeLostNodes makes the lost nodes retire at their next start, and all others ignore them.
+// revokeLostNodes makes the lost nodes retire at their next start. They may have started during the inspection.
 func (r *recovery) revokeLostNodes(ctx context.Context) error {
+	if err := r.lossRequest.CheckNodesAreStopped(ctx); err != nil {
+		return err
+	}
 	r.hasChanges = true
 	for _, id := range r.loss.NodeIds {
 		if err := rollback.RevokeNode(ctx, r.Guard, id); err != nil {
 			return fmt.Errorf("revoke the disk of node %016x: %w", id, err)
 		}
 	}
+	return nil
+}
+
+// announceLoss makes all other nodes ignore the lost ones, which may then start.
+func (r *recovery) announceLoss(ctx context.Context) error {
+	defer r.lossRequest.Delete(context.WithoutCancel(ctx))
 	nodes := r.listAnsweringNodes()
 	return sched.RunConcurrently(r.Runtime, channel.MaxCallConcurrency, len(nodes), func(index int) error {
 		return r.sendLoss(ctx, nodes[index], r.loss)
@@ -71,10 +82,12 @@ func (r *recovery) waitForElections(ctx context.Context) error {
 // forceGroups repeats the inspection until the forced groups have resumed, because a split among their unapplied
 // entries creates another group with the lost members.
 func (r *recovery) forceGroups(ctx context.Context) error {
-	for deadline := r.Runtime.Elapsed() + timeouts.RecoveryResumption; ; {
+	for deadline := time.Duration(0); ; {
 		if err := runRecoverySteps(ctx, r.refreshReports, r.inspectGroups, r.sendForcedGroups); err != nil {
 			return err
 		}
+		// The first inspection takes longer with each partition, and precedes every resumption.
+		deadline = cmp.Or(deadline, r.Runtime.Elapsed()+timeouts.RecoveryResumption)
 		pending, err := r.findResumingGroup()
 		if len(r.forcedGroups) > 0 {
 			pending = r.clusterMap.GetGroup(r.forcedGroups[0].FirstHash)
@@ -93,18 +106,30 @@ func (r *recovery) forceGroups(ctx context.Context) error {
 }
 
 func (r *recovery) sendForcedGroups(ctx context.Context) error {
-	if len(r.forcedGroups) == 0 {
+	return r.sendGroups(ctx, r.forcedGroups, func(ownGroups []*controllerpb.ForcedGroup) *controllerpb.LostNodes {
+		return &controllerpb.LostNodes{NodeIds: r.loss.NodeIds, ForcedGroups: ownGroups}
+	})
+}
+
+// sendGroups reserves a generation, and sends it to each node that continues any of groups, in the result of newLoss.
+func (r *recovery) sendGroups(
+	ctx context.Context, groups []*forcedGroup,
+	newLoss func(ownGroups []*controllerpb.ForcedGroup) *controllerpb.LostNodes,
+) error {
+	if len(groups) == 0 {
 		return nil
 	}
 	generation, err := r.Ownership.ReserveGeneration(ctx)
 	for _, node := range r.listAnsweringNodes() {
-		loss := &controllerpb.LostNodes{NodeIds: r.loss.NodeIds, Generation: generation}
-		for _, forced := range r.forcedGroups {
-			if forced.node.Id == node.Id {
-				loss.ForcedGroups = append(loss.ForcedGroups, forced.ForcedGroup)
+		var ownGroups []*controllerpb.ForcedGroup
+		for _, group := range groups {
+			if group.node.Id == node.Id {
+				ownGroups = append(ownGroups, group.ForcedGroup)
 			}
 		}
-		if err == nil && len(loss.ForcedGroups) > 0 {
+		if err == nil && len(ownGroups) > 0 {
+			loss := newLoss(ownGroups)
+			loss.Generation = generation
 			err = r.sendLoss(ctx, node, loss)
 		}
 	}
@@ -129,7 +154,12 @@ func (r *recovery) findResumingGroup() (*clustermap.Group, error) {
 }
 
 func (r *recovery) recordLoss(ctx context.Context) error {
+	generation, err := r.Ownership.ReserveGeneration(ctx)
+	if err != nil {
+		return err
+	}
+	r.loss.MapEpoch = max(r.loss.MapEpoch, clustermap.GetRecoveryEpoch(generation))
 	request := &channel.Message{Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss}}
-	_, err := r.Cluster.CallLeader(ctx, request, timeouts.OperatorRequest)
+	_, err = r.Cluster.CallLeader(ctx, request, timeouts.OperatorRequest)
 	return err
 }

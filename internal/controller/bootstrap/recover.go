@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,9 +14,13 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
+
+// MaxComparisonCount bounds the replicas that a recovery compares with the bucket at a time.
+const MaxComparisonCount = 4
 
 // Cluster is what a Recoverer asks of the node's agent.
 type Cluster interface {
@@ -50,6 +55,10 @@ type recovery struct {
 	loss          *controllerpb.LostNodes
 	response      *pb.RecoverResponse
 	probedNodeIDs map[uint64]bool
+	recordedNodes
+	// lostNodes has the records of loss.NodeIds, and lossRequest is nil until it asks for them.
+	lostNodes   []*clustermap.Node
+	lossRequest *ownership.LossRequest
 	// forcedGroups is the result of the last inspection.
 	forcedGroups []*forcedGroup
 	// hasChanges is true from the first revocation.
@@ -60,10 +69,12 @@ type recovery struct {
 // without the named nodes, and then records the loss, after which repair restores three replicas. It needs
 // no controller quorum and can be repeated. Its errors are gRPC statuses. Its invariants:
 //
-//  1. Nothing changes while a named node answers, directly or through the store, or unless every chosen log
-//     contains its partition's published state and the committed entries of the other surviving logs.
-//  2. The lost nodes' disks are revoked before any group is forced, so they never form a second quorum.
-//  3. A forced partition continues in a new generation, so nothing that the lost nodes wrote can replace its state.
+//  1. Nothing changes while a named node answers, directly or through the store, while another node that may hold a
+//     newer log is silent, or unless every chosen log contains its partition's state in the bucket and the committed
+//     entries of the other surviving logs.
+//  2. The lost nodes' disks are revoked before any group is changed, so they never form a second quorum.
+//  3. A group that may have lost a commit continues in a new generation, also if it keeps a quorum. Nothing that the
+//     lost nodes wrote can then replace its state, and none of their versions is reused.
 //  4. After an interruption, a group with the forced membership also has the forced entries.
 func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
 	if request.AllowMissingData && !request.FromBucket {
@@ -90,13 +101,19 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 		r.probedNodeIDs[node.Id] = true
 	}
 	steps := []func(context.Context) error{
-		r.checkMapHasAllNodes, r.resolveLostNodes, r.checkLostNodes, r.inspectGroups, r.listWaitingGroups,
+		r.probeRecordedNodes, r.resolveLostNodes, r.waitForLostNodes, r.inspectGroups, r.inspectWaitingGroups,
 	}
 	if request.WithoutStore {
 		steps = []func(context.Context) error{r.resumeWithoutStore}
 	} else if request.Force {
-		steps = append(steps, r.revokeLostNodes, r.waitForElections, r.forceGroups, r.recordLoss)
+		steps = append(steps, r.revokeLostNodes, r.extendWaitingGroups, r.announceLoss, r.waitForElections,
+			r.forceGroups, r.recordLoss)
 	}
+	defer func() {
+		if r.lossRequest != nil {
+			r.lossRequest.Delete(context.WithoutCancel(ctx))
+		}
+	}()
 	if err := runRecoverySteps(ctx, steps...); err != nil {
 		return nil, err
 	}
@@ -116,38 +133,13 @@ func runRecoverySteps(ctx context.Context, steps ...func(context.Context) error)
 	return nil
 }
 
-// checkMapHasAllNodes asks the recorded addresses at which no known node answers. This node may have been
-// stopped while others joined and received replicas, and only a controller leader would update its map.
-func (r *recovery) checkMapHasAllNodes(ctx context.Context) error {
-	if r.hasControllerLeader() {
-		return ctx.Err()
-	}
-	addresses, err := r.Guard.ReadOwnerAddresses(ctx, r.Cluster.GetClusterID())
-	if err != nil {
-		return err
-	}
-	answering := r.listAnsweringNodes()
-	addresses = slices.DeleteFunc(addresses, func(address string) bool {
-		return slices.ContainsFunc(answering, func(node *clustermap.Node) bool { return node.Address == address })
-	})
-	for _, response := range r.probeAddresses(ctx, addresses, timeouts.ControllerCall) {
-		report := response.GetReport()
-		isUnknown := response.GetClusterId() != 0 && r.Cluster.GetMap().GetNode(report.GetNode().GetId()) == nil
-		if isUnknown && len(report.GetGroups()) > 0 {
-			return channel.NewRefusal("node %s holds replicas but is not in the cluster map of node %s, and nothing "+
-				"was changed; repeat the command with --endpoints %[1]s, or stop that node if it was removed",
-				report.Node.Address, r.Address)
-		}
-	}
-	return ctx.Err()
-}
-
-// checkLostNodes needs force, because it writes a request to the bucket.
-func (r *recovery) checkLostNodes(ctx context.Context) error {
+// waitForLostNodes needs force, because it writes a request to the bucket.
+func (r *recovery) waitForLostNodes(ctx context.Context) error {
 	if !r.request.Force {
 		return nil
 	}
-	return r.Ownership.CheckNodesAreStopped(ctx, r.loss.NodeIds)
+	r.lossRequest = r.Ownership.NewLossRequest(r.lostNodes)
+	return r.lossRequest.WaitForAnswer(ctx, len(r.claim.Addresses))
 }
 
 func (r *recovery) hasControllerLeader() bool {
@@ -162,21 +154,22 @@ func (r *recovery) listAnsweringNodes() []*clustermap.Node {
 
 // inspectGroups sets forcedGroups, and adds the groups that cannot elect a leader to the response.
 func (r *recovery) inspectGroups(ctx context.Context) error {
-	r.forcedGroups = nil
-	for _, group := range r.collectGroups() {
-		if !r.hasLostQuorum(group) && !r.waitsForLostVoter(group) {
-			continue
-		}
-		recovered, forced, err := r.chooseSurvivor(ctx, group)
-		if err != nil {
-			return err
-		}
-		hasSameName := func(listed *pb.RecoveredGroup) bool { return listed.Name == recovered.Name }
-		r.response.Groups = append(slices.DeleteFunc(r.response.Groups, hasSameName), recovered)
-		if forced != nil {
-			r.forcedGroups = append(r.forcedGroups, forced)
-		}
+	groups := slices.DeleteFunc(r.collectGroups(), func(group *survivingGroup) bool { return !r.needsForcing(group) })
+	recovered, forced := make([]*pb.RecoveredGroup, len(groups)), make([]*forcedGroup, len(groups))
+	errs := make([]error, len(groups))
+	// The error of the first group does not depend on the timing.
+	_ = sched.RunConcurrently(r.Runtime, MaxComparisonCount, len(groups), func(index int) error {
+		recovered[index], forced[index], errs[index] = r.chooseSurvivor(ctx, groups[index])
+		return errs[index]
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
 	}
+	for _, group := range recovered {
+		hasSameName := func(listed *pb.RecoveredGroup) bool { return listed.Name == group.Name }
+		r.response.Groups = append(slices.DeleteFunc(r.response.Groups, hasSameName), group)
+	}
+	r.forcedGroups = slices.DeleteFunc(forced, func(group *forcedGroup) bool { return group == nil })
 	return nil
 }
 
@@ -185,40 +178,6 @@ func (r *recovery) getFromBucketAdvice() string {
 		return "use recover --from-bucket"
 	}
 	return "nothing was changed; use recover --from-bucket"
-}
-
-// resolveLostNodes finds the named nodes. An address means every silent node that has had it, so
-// an empty node may already run there.
-func (r *recovery) resolveLostNodes(context.Context) error {
-	for _, name := range r.request.LostNodes {
-		isKnown, isResolved := false, false
-		for _, node := range r.clusterMap.Nodes {
-			if node.Address != name && clustermap.FormatID(node.Id) != name || clustermap.HasLeft(node) {
-				continue
-			}
-			isKnown = true
-			if r.observed.GetNodeReport(node.Id) != nil {
-				continue
-			}
-			isResolved = true
-			if !slices.Contains(r.loss.NodeIds, node.Id) {
-				r.loss.NodeIds = append(r.loss.NodeIds, node.Id)
-				r.response.LostNodeIds = append(r.response.LostNodeIds, clustermap.FormatID(node.Id))
-			}
-		}
-		switch {
-		case !isKnown:
-			return grpcstatus.Errorf(codes.NotFound,
-				"no node of the cluster has the address or ID %q; qcommit status lists the nodes", name)
-		case !isResolved:
-			return grpcstatus.Errorf(codes.FailedPrecondition,
-				"node %s answers, so it is not lost; nothing was changed", name)
-		}
-	}
-	for _, node := range r.clusterMap.Nodes {
-		r.loss.MapEpoch = max(r.loss.MapEpoch, r.observed.GetNodeReport(node.Id).GetMapEpoch())
-	}
-	return nil
 }
 
 func findReplicaReport(report *controllerpb.NodeReport, group *clustermap.Group) *controllerpb.GroupReport {
@@ -230,20 +189,28 @@ func findReplicaReport(report *controllerpb.NodeReport, group *clustermap.Group)
 	return nil
 }
 
-// compareWithBucket refuses a replica that lacks a split or a published manifest.
+// compareWithBucket refuses a replica that lacks a split, or a part of the bucket's state.
 func (r *recovery) compareWithBucket(
 	ctx context.Context, node *clustermap.Node, group *clustermap.Group, replica *controllerpb.GroupReport,
 ) error {
+	if replica.Depth < group.Depth {
+		refusal := channel.NewRefusal("%v: it lacks a split", partition.ErrLogBehindBucket)
+		return r.describeComparison(node, group, refusal)
+	}
+	return r.compareLogWithBucket(ctx, node, group)
+}
+
+func (r *recovery) compareLogWithBucket(ctx context.Context, node *clustermap.Node, group *clustermap.Group) error {
 	if group.FirstHash == clustermap.ControllerID {
 		return nil
 	}
-	err := channel.NewRefusal("%v: it lacks a split", partition.ErrLogBehindBucket)
-	if replica.Depth >= group.Depth {
-		request := &channel.Message{
-			ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group},
-		}
-		_, err = r.Endpoint.Call(ctx, node.Address, request, timeouts.OperatorRequest)
-	}
+	request := &channel.Message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group}}
+	_, err := r.Endpoint.Call(ctx, node.Address, request, timeouts.OperatorRequest)
+	return r.describeComparison(node, group, err)
+}
+
+// describeComparison adds the replica and the next action to the result of a comparison.
+func (r *recovery) describeComparison(node *clustermap.Node, group *clustermap.Group, err error) error {
 	switch cause := grpcstatus.Convert(err); cause.Code() {
 	case codes.OK:
 		return nil

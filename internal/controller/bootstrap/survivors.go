@@ -61,7 +61,7 @@ func (r *recovery) collectGroups() (groups []*survivingGroup) {
 				continue
 			}
 			for _, membership := range []*rpb.Membership{report.Membership, report.UnappliedMembership} {
-				if membership.GetIndex() > group.membership.GetIndex() {
+				if replication.CompareMemberships(membership, group.membership) > 0 {
 					group.membership = membership
 				}
 			}
@@ -94,34 +94,16 @@ func (r *recovery) waitsForLostVoter(group *survivingGroup) bool {
 		!r.hasLostQuorum(group) && !group.hasQuorum(group.hasReplica) && r.observed.GetLeaderReport(group.record) == nil
 }
 
+func (r *recovery) needsForcing(group *survivingGroup) bool {
+	return r.hasLostQuorum(group) || r.waitsForLostVoter(group)
+}
+
 // findNewestReplica orders the logs as Raft's vote rule does, so the result has every committed entry of the others.
 func (g *survivingGroup) findNewestReplica() survivingReplica {
 	return slices.MaxFunc(g.replicas, func(a, b survivingReplica) int {
 		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex),
 			cmp.Compare(a.Depth, b.Depth))
 	})
-}
-
-// checkAllLogsAreKnown refuses a choice while a node that may have a newer log has not reported its end.
-func (r *recovery) checkAllLogsAreKnown(group *survivingGroup) error {
-	nodeIDs := slices.Clone(group.record.TargetNodeIds)
-	for _, member := range group.membership.GetMembers() {
-		nodeIDs = append(nodeIDs, member.NodeId)
-	}
-	if !r.hasControllerLeader() {
-		// The map can be outdated, so the group may have moved to any node.
-		for _, node := range r.clusterMap.Nodes {
-			if node.State == controllerpb.NodeState_ACTIVE {
-				nodeIDs = append(nodeIDs, node.Id)
-			}
-		}
-	}
-	name := clustermap.FormatGroupID(group.record.FirstHash)
-	if index := slices.IndexFunc(nodeIDs, r.isSilent); index >= 0 {
-		return channel.NewRefusal("node %016x at %q may hold the newest replica of group %s and does not answer; "+
-			"start it, or name it as lost", nodeIDs[index], r.clusterMap.GetNode(nodeIDs[index]).GetAddress(), name)
-	}
-	return nil
 }
 
 // chooseSurvivor describes how group continues. forced is nil if it has no usable replica.
@@ -145,12 +127,16 @@ func (r *recovery) chooseSurvivor(
 		return nil, nil, err
 	}
 	recovered.SurvivorAddress, recovered.LastIndex = newest.node.Address, newest.LastIndex
-	forced = &forcedGroup{node: newest.node, ForcedGroup: &controllerpb.ForcedGroup{
-		FirstHash: group.record.FirstHash, HighestIndex: group.membership.GetIndex(),
+	return recovered, group.newForcedGroup(newest.node), nil
+}
+
+func (g *survivingGroup) newForcedGroup(node *clustermap.Node) *forcedGroup {
+	forced := &forcedGroup{node: node, ForcedGroup: &controllerpb.ForcedGroup{
+		FirstHash: g.record.FirstHash, HighestIndex: g.membership.GetIndex(),
 	}}
-	for _, replica := range group.replicas {
+	for _, replica := range g.replicas {
 		forced.HighestTerm = max(forced.HighestTerm, replica.Term)
 		forced.HighestIndex = max(forced.HighestIndex, replica.LastIndex)
 	}
-	return recovered, forced, nil
+	return forced
 }

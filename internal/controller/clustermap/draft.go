@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -52,7 +53,7 @@ func (d *Draft) ObserveGroup(report *controllerpb.GroupReport) *Group {
 	if group == nil || group.FirstHash != report.FirstHash || group.Depth != report.Depth {
 		return nil
 	}
-	if report.Membership.GetIndex() > group.Membership.GetIndex() {
+	if replication.CompareMemberships(report.Membership, group.Membership) > 0 {
 		group = d.EditGroup(group)
 		group.Membership = report.Membership
 	}

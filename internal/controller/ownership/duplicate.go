@@ -87,11 +87,12 @@ func (m *Monitor) askThroughStore(ctx context.Context) (mayBeRunning bool, err e
 	}
 	requester := bucket.ClusterMarker{ClusterID: runtime.Uint64() | 1}
 	request := newClusterRecord(requester, []*clustermap.Node{{Address: m.options.Address}})
-	if err := store.Put(ctx, takeoverRequestKey, clustermap.EncodeRecord(request)); err != nil {
+	written := &storeRequest{runtime: runtime, store: store, record: request}
+	if err := written.writeRecord(ctx); err != nil {
 		return false, err
 	}
 	defer m.deleteTemporaryObjects(ctx, takeoverRequestKey, getAnswerKey(requester.ClusterID))
-	for request != nil && !m.waitForContact(ctx, timeouts.Takeover) {
+	for request != nil && !m.waitForContact(ctx, written.getAnswerTimeout(len(m.options.GetMap().Nodes))) {
 		answer, err := readClusterRecord(ctx, store, getAnswerKey(request.ClusterId))
 		if answer != nil {
 			m.logger.Error("the cluster runs on this store but is unreachable, so this node waits; "+

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -193,14 +194,13 @@ func (g *Guard) Delete(ctx context.Context, keys []string) error {
 	return g.options.Store.Delete(ctx, keys)
 }
 
-// ReadOwnerAddresses confirms that clusterID owns the store, and returns the node addresses that it has recorded.
-func (g *Guard) ReadOwnerAddresses(ctx context.Context, clusterID uint64) ([]string, error) {
+// ReadOwnerClaim confirms that clusterID owns the store, and returns the nodes that it has recorded there.
+func (g *Guard) ReadOwnerClaim(ctx context.Context, clusterID uint64) (*controllerpb.ClusterRecord, error) {
 	owner, err := g.confirmOwner(ctx, clusterID)
 	if err != nil {
 		return nil, err
 	}
-	record, err := loadClusterRecord(ctx, g, owner)
-	return record.GetAddresses(), err
+	return loadClusterRecord(ctx, g, owner)
 }
 
 // GetRefusal returns the ErrWrongStore of the last read of the owner, or nil.

@@ -4,69 +4,134 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
-var errRequestReplaced = errors.New("another init, recover or starting node has replaced " + takeoverRequestKey)
-
 // errOldReleaseAnswers is the refusal after an answer that names no node. Release 0.3.0 answers every request so.
 var errOldReleaseAnswers = channel.NewRefusal("a node of an older release answers through the store, and may be " +
 	"one of the named nodes; no group was changed; stop the named nodes and upgrade the others")
 
-// exchangeRecords stores request for the pollers of a running cluster, and returns their answer after delay, or nil.
-func (m *Monitor) exchangeRecords(
-	ctx context.Context, store objstore.Store, request *clusterRecord, delay time.Duration,
-) (*clusterRecord, error) {
-	if err := store.Put(ctx, takeoverRequestKey, clustermap.EncodeRecord(request)); err != nil {
-		return nil, fmt.Errorf("write %s: %w", takeoverRequestKey, err)
-	}
-	if err := sched.Sleep(ctx, m.runtime, delay); err != nil {
-		return nil, err
-	}
-	stored, requestError := readClusterRecord(ctx, store, takeoverRequestKey)
-	answer, err := readClusterRecord(ctx, store, getAnswerKey(request.ClusterId))
-	if err = errors.Join(requestError, err); err == nil && !proto.Equal(request, stored) {
-		err = errRequestReplaced
-	}
-	return answer, err
+// LossRequest asks through the store whether the nodes that a recovery declares lost are running, as they can be behind
+// a network partition. While it is stored, none of them that reads the store at its start takes part in a group.
+type LossRequest struct {
+	monitor *Monitor
+	nodes   []*clustermap.Node
+	request storeRequest
+	// isWritten is true from the first PUT of the request until Delete, and isReplaced once another one was read.
+	isWritten, isReplaced bool
 }
 
-// CheckNodesAreStopped returns a refusal if one of nodeIDs answers through the store, as it does behind a
-// network partition.
-func (m *Monitor) CheckNodesAreStopped(ctx context.Context, nodeIDs []uint64) error {
+// NewLossRequest returns a request for nodes. The caller must call Delete.
+func (m *Monitor) NewLossRequest(nodes []*clustermap.Node) *LossRequest {
 	requester := bucket.ClusterMarker{ClusterID: m.runtime.Uint64() | 1}
-	request := newClusterRecord(requester, []*clustermap.Node{{Address: m.options.Address}})
-	request.LostNodeIds = nodeIDs
-	delay := timeouts.Takeover + time.Duration(m.getRoundsPerPoll()-1)*timeouts.StorePollInterval
-	if err := m.waitForOtherRequest(ctx, delay+timeouts.StorePollInterval); err != nil {
+	record := newClusterRecord(requester, []*clustermap.Node{{Address: m.options.Address}})
+	for _, node := range nodes {
+		record.LostNodeIds = append(record.LostNodeIds, node.Id)
+	}
+	request := storeRequest{runtime: m.runtime, store: m.guard, record: record}
+	return &LossRequest{monitor: m, nodes: nodes, request: request}
+}
+
+// WaitForAnswer stores the request, and returns a refusal if one of its nodes answers. The claim has nodeCount nodes.
+func (r *LossRequest) WaitForAnswer(ctx context.Context, nodeCount int) error {
+	if len(r.nodes) == 0 {
+		return nil
+	}
+	// The pollers of release 0.5.0 also count the nodes that have left.
+	nodeCount = max(nodeCount, len(r.monitor.options.GetMap().Nodes))
+	if err := r.monitor.waitForOtherRequest(ctx, 2*r.request.getAnswerTimeout(nodeCount)); err != nil {
 		return err
 	}
-	answer, err := m.exchangeRecords(ctx, m.guard, request, delay)
-	if errors.Is(err, errRequestReplaced) {
-		m.deleteTemporaryObjects(ctx, getAnswerKey(requester.ClusterID))
-	} else {
-		m.deleteTemporaryObjects(ctx, takeoverRequestKey, getAnswerKey(requester.ClusterID))
+	r.isWritten = true
+	return r.checkAnswer(r.request.exchangeRecords(ctx, nodeCount))
+}
+
+// CheckNodesAreStopped returns a refusal if a node has answered since WaitForAnswer, or answers a probe.
+func (r *LossRequest) CheckNodesAreStopped(ctx context.Context) error {
+	if len(r.nodes) == 0 {
+		return nil
 	}
-	switch {
-	case answer == nil:
+	for index, report := range r.monitor.endpoint.ProbeNodes(ctx, r.nodes, timeouts.ControlResendInterval) {
+		if report != nil {
+			return channel.NewRefusal("node %s answers, so it is not lost; nothing was changed", r.nodes[index].Address)
+		}
+	}
+	return r.checkAnswer(r.request.readAnswer(ctx))
+}
+
+func (r *LossRequest) checkAnswer(answer *clusterRecord, err error) error {
+	r.isReplaced = errors.Is(err, errRequestReplaced)
+	if answer == nil {
 		return err
-	case len(answer.LostNodeIds) == 0:
-		return errOldReleaseAnswers
-	default:
-		nodeID := answer.LostNodeIds[0]
-		return channel.NewRefusal("node %016x at %s answers through the store, so it is unreachable but not lost; "+
-			"nothing was changed; repair the network, or stop that node",
-			nodeID, m.options.GetMap().GetNode(nodeID).GetAddress())
 	}
+	for _, node := range r.nodes {
+		if slices.Contains(answer.LostNodeIds, node.Id) {
+			return channel.NewRefusal("node %016x at %s answers through the store, so it is unreachable but not lost; "+
+				"nothing was changed; repair the network, or stop that node", node.Id, node.Address)
+		}
+	}
+	return errOldReleaseAnswers
+}
+
+// Delete removes the request and its answer from the store. It can be repeated.
+func (r *LossRequest) Delete(ctx context.Context) {
+	if !r.isWritten {
+		return
+	}
+	keys := []string{getAnswerKey(r.request.record.ClusterId)}
+	if !r.isReplaced {
+		keys = append(keys, takeoverRequestKey)
+	}
+	r.isWritten = false
+	r.monitor.deleteTemporaryObjects(ctx, keys...)
+}
+
+// WaitForRecoveryDecision delays the start of a node that a stored LossRequest names. The recovery either reads this
+// node's answer and stops, or has revoked the node by the time that it deletes the request.
+func (m *Monitor) WaitForRecoveryDecision(ctx context.Context) {
+	owner := m.guard.owner.Load()
+	if owner == nil {
+		return // An unreachable store delays no start.
+	}
+	var request *clusterRecord
+	_ = sched.RunWithTimeout(ctx, m.runtime, timeouts.UnverifiedStart, func(ctx context.Context) (err error) {
+		request, err = readClusterRecord(ctx, m.store, takeoverRequestKey)
+		return err
+	})
+	if !slices.Contains(request.GetLostNodeIds(), m.options.NodeID) {
+		return
+	}
+	poller := &storePoller{monitor: m}
+	err := sched.RunWithTimeout(ctx, m.runtime, timeouts.RecoveryDecision, func(ctx context.Context) error {
+		for {
+			// The next round repeats a call that fails.
+			_ = poller.answerRequest(ctx, request, newClusterRecord(*owner, nil))
+			stored, err := readClusterRecord(ctx, m.store, takeoverRequestKey)
+			if err == nil && !proto.Equal(request, stored) {
+				return nil
+			}
+			if err := sched.Sleep(ctx, m.runtime, timeouts.StopPollInterval); err != nil {
+				return err
+			}
+		}
+	})
+	keys := []string{getAnswerKey(request.ClusterId)}
+	if err != nil {
+		keys = []string{takeoverRequestKey, keys[0]} // The recovery was interrupted, or fails without its request.
+	}
+	_ = sched.RunWithTimeout(ctx, m.runtime, timeouts.UnverifiedStart, func(ctx context.Context) error {
+		m.deleteTemporaryObjects(ctx, keys...)
+		return nil
+	})
 }
 
 // waitForOtherRequest keeps concurrent calls from replacing each other's request in every repetition. A request

@@ -34,6 +34,17 @@ func newClusterRecord(cluster bucket.ClusterMarker, nodes []*clustermap.Node) *c
 	}
 }
 
+// newClaim is newClusterRecord with the identities of the nodes, because an address can pass to another node.
+func newClaim(cluster bucket.ClusterMarker, nodes []*clustermap.Node) *clusterRecord {
+	claim := newClusterRecord(cluster, nodes)
+	for _, node := range nodes {
+		if !clustermap.IsExcluded(node) {
+			claim.Nodes = append(claim.Nodes, &clustermap.Node{Id: node.Id, Address: node.Address})
+		}
+	}
+	return claim
+}
+
 // listAddresses returns the distinct addresses of the nodes that have not left, sorted.
 func listAddresses(nodes []*clustermap.Node) (addresses []string) {
 	for _, node := range nodes {

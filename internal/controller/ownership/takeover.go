@@ -56,6 +56,8 @@ type takeover struct {
 	oldClusters []*clusterRecord
 	// hasAnswer is true if one of them has answered through the store.
 	hasAnswer bool
+	// pollDuration is the time in which each of their nodes reads the store.
+	pollDuration time.Duration
 	// isChecked holds the manifests whose objects are known to exist.
 	isChecked  map[format.ManifestID]bool
 	indexCheck *bucket.IndexCheck
@@ -219,7 +221,12 @@ func (t *takeover) probeOldClusters(ctx context.Context) error {
 }
 
 func (t *takeover) requestTakeover(ctx context.Context) error {
-	answer, err := t.monitor.exchangeRecords(ctx, t.store, newClusterRecord(t.cluster, t.Nodes), timeouts.Takeover)
+	nodeCount := 0
+	for _, cluster := range t.oldClusters {
+		nodeCount = max(nodeCount, len(cluster.Addresses))
+	}
+	request := &storeRequest{runtime: t.runtime, store: t.store, record: newClusterRecord(t.cluster, t.Nodes)}
+	answer, err := request.exchangeRecords(ctx, nodeCount)
 	switch {
 	case errors.Is(err, errRequestReplaced):
 		return ErrCompetingInit
@@ -232,6 +239,7 @@ func (t *takeover) requestTakeover(ctx context.Context) error {
 	}
 	isAnswerer := func(cluster *clusterRecord) bool { return cluster.ClusterId == answer.ClusterId }
 	t.oldClusters, t.hasAnswer = append(slices.DeleteFunc(t.oldClusters, isAnswerer), answer), true
+	t.pollDuration = request.getAnswerTimeout(max(nodeCount, len(answer.Addresses)))
 	return nil
 }
 
@@ -248,9 +256,10 @@ func (t *takeover) claimGeneration(ctx context.Context) error {
 		if err := writeClaim(ctx, t.store, cluster); err != nil {
 			return err
 		}
+		cluster.Nodes = nil // Fence notices need only the addresses.
 	}
 	t.cluster.Generation = highest + 1
-	if err := writeClaim(ctx, t.store, newClusterRecord(t.cluster, t.Nodes)); err != nil {
+	if err := writeClaim(ctx, t.store, newClaim(t.cluster, t.Nodes)); err != nil {
 		return err
 	}
 	current, err := bucket.ReadOwnership(ctx, t.store)
@@ -312,7 +321,7 @@ func (t *takeover) waitUntilOldClustersStop(ctx context.Context) error {
 		return nil
 	}
 	// The nodes that only the store reaches stop at their next poll.
-	return sched.Sleep(ctx, t.runtime, max(0, startTime+timeouts.Takeover-t.runtime.Elapsed()))
+	return sched.Sleep(ctx, t.runtime, max(0, startTime+t.pollDuration-t.runtime.Elapsed()))
 }
 
 func (t *takeover) warnAboutUnknownStore(cluster *clusterRecord, found probeResults) {

@@ -923,7 +923,9 @@ type ClusterRecord struct {
 	// When another cluster replaced this one, in Unix microseconds. 0 in a claim.
 	ReplacementTime int64 `protobuf:"varint,5,opt,name=replacement_time,json=replacementTime,proto3" json:"replacement_time,omitempty"`
 	// In the request of a recovery: the nodes that it declares lost. In the answer: the node that runs.
-	LostNodeIds   []uint64 `protobuf:"fixed64,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	LostNodeIds []uint64 `protobuf:"fixed64,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// In a claim: the ID and the address of each node that can hold a replica. Empty up to release 0.5.0.
+	Nodes         []*NodeRecord `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +998,13 @@ func (x *ClusterRecord) GetReplacementTime() int64 {
 func (x *ClusterRecord) GetLostNodeIds() []uint64 {
 	if x != nil {
 		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *ClusterRecord) GetNodes() []*NodeRecord {
+	if x != nil {
+		return x.Nodes
 	}
 	return nil
 }
@@ -2353,13 +2362,15 @@ func (x *JoinRequest) GetClusterId() uint64 {
 type LostNodes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// The highest map epoch on any surviving node.
+	// The map continues in a higher epoch.
 	MapEpoch uint64 `protobuf:"varint,2,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// The groups of which the recipient becomes the only member.
 	ForcedGroups []*ForcedGroup `protobuf:"bytes,4,rep,name=forced_groups,json=forcedGroups,proto3" json:"forced_groups,omitempty"`
 	// The first hashes of the partitions that serve without waiting for the store.
 	GroupsWithoutStore []uint64 `protobuf:"fixed64,6,rep,packed,name=groups_without_store,json=groupsWithoutStore,proto3" json:"groups_without_store,omitempty"`
-	// The generation in which those partitions continue.
+	// The partitions that keep their members, and start a new history at the end of the recipient's log.
+	ExtendedGroups []*ForcedGroup `protobuf:"bytes,7,rep,name=extended_groups,json=extendedGroups,proto3" json:"extended_groups,omitempty"`
+	// The generation in which the forced and the extended groups continue.
 	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2419,6 +2430,13 @@ func (x *LostNodes) GetForcedGroups() []*ForcedGroup {
 func (x *LostNodes) GetGroupsWithoutStore() []uint64 {
 	if x != nil {
 		return x.GroupsWithoutStore
+	}
+	return nil
+}
+
+func (x *LostNodes) GetExtendedGroups() []*ForcedGroup {
+	if x != nil {
+		return x.ExtendedGroups
 	}
 	return nil
 }
@@ -3380,7 +3398,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fpredecessors\x18\n" +
 	" \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\x12\x1a\n" +
 	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1b\n" +
-	"\torigin_id\x18G \x01(\x06R\boriginId\"\xe2\x01\n" +
+	"\torigin_id\x18G \x01(\x06R\boriginId\"\x96\x02\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3390,7 +3408,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"generation\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12)\n" +
 	"\x10replacement_time\x18\x05 \x01(\x03R\x0freplacementTime\x12\"\n" +
-	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xe8\x01\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\x122\n" +
+	"\x05nodes\x18\a \x03(\v2\x1c.qcommit.internal.NodeRecordR\x05nodes\"\xe8\x01\n" +
 	"\n" +
 	"FenceState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -3532,12 +3551,13 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x12GetSettingsRequest\",\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xdf\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xa7\x02\n" +
 	"\tLostNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12B\n" +
 	"\rforced_groups\x18\x04 \x03(\v2\x1d.qcommit.internal.ForcedGroupR\fforcedGroups\x120\n" +
-	"\x14groups_without_store\x18\x06 \x03(\x06R\x12groupsWithoutStore\x12\x1e\n" +
+	"\x14groups_without_store\x18\x06 \x03(\x06R\x12groupsWithoutStore\x12F\n" +
+	"\x0fextended_groups\x18\a \x03(\v2\x1d.qcommit.internal.ForcedGroupR\x0eextendedGroups\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generationJ\x04\b\x03\x10\x04\"t\n" +
@@ -3708,59 +3728,61 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	5,  // 8: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
 	9,  // 9: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
 	11, // 10: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
-	11, // 11: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	33, // 12: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	33, // 13: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
-	35, // 14: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	36, // 15: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
-	37, // 16: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	15, // 17: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
-	15, // 18: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
-	15, // 19: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
-	3,  // 20: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	14, // 21: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	8,  // 22: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	34, // 23: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	16, // 24: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
-	18, // 25: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	38, // 26: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	39, // 27: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	9,  // 28: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	19, // 29: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	1,  // 30: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
-	11, // 31: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
-	26, // 32: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
-	40, // 33: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	32, // 34: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
-	22, // 35: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	17, // 36: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	20, // 37: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	24, // 38: qcommit.internal.ControlMessage.join_request:type_name -> qcommit.internal.JoinRequest
-	30, // 39: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	13, // 40: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	21, // 41: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	25, // 42: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
-	27, // 43: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	28, // 44: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
-	29, // 45: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
-	5,  // 46: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	2,  // 47: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	41, // 48: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	42, // 49: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	5,  // 50: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	25, // 51: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	43, // 52: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	44, // 53: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	23, // 54: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	45, // 55: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	34, // 56: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	46, // 57: qcommit.internal.ControlMessage.finalize_upgrade:type_name -> qcommit.v1.FinalizeUpgradeRequest
-	47, // 58: qcommit.internal.ControlMessage.finalization:type_name -> qcommit.v1.FinalizeUpgradeResponse
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	3,  // 11: qcommit.internal.ClusterRecord.nodes:type_name -> qcommit.internal.NodeRecord
+	11, // 12: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
+	33, // 13: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	33, // 14: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
+	35, // 15: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	36, // 16: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
+	37, // 17: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	15, // 18: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
+	15, // 19: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
+	15, // 20: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
+	3,  // 21: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	14, // 22: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	8,  // 23: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	34, // 24: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	16, // 25: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
+	18, // 26: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
+	38, // 27: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	39, // 28: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	9,  // 29: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	19, // 30: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	1,  // 31: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
+	11, // 32: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
+	26, // 33: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
+	26, // 34: qcommit.internal.LostNodes.extended_groups:type_name -> qcommit.internal.ForcedGroup
+	40, // 35: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	32, // 36: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
+	22, // 37: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	17, // 38: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	20, // 39: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	24, // 40: qcommit.internal.ControlMessage.join_request:type_name -> qcommit.internal.JoinRequest
+	30, // 41: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	13, // 42: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	21, // 43: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	25, // 44: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
+	27, // 45: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	28, // 46: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
+	29, // 47: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
+	5,  // 48: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	2,  // 49: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	41, // 50: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	42, // 51: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	5,  // 52: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	25, // 53: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	43, // 54: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	44, // 55: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	23, // 56: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	45, // 57: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	34, // 58: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	46, // 59: qcommit.internal.ControlMessage.finalize_upgrade:type_name -> qcommit.v1.FinalizeUpgradeRequest
+	47, // 60: qcommit.internal.ControlMessage.finalization:type_name -> qcommit.v1.FinalizeUpgradeResponse
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }

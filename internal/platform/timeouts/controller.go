@@ -58,6 +58,8 @@ const (
 	LossProbe = 3 * time.Second
 	// RecoveryResumption bounds the wait for the forced groups to replay their logs and publish a manifest.
 	RecoveryResumption = 2 * time.Minute
+	// RecoveryDecision bounds the wait of a starting node for a recovery that names it.
+	RecoveryDecision = 30 * time.Second
 	// AbandonmentStepInterval separates the repetitions of a step. It spans two polls of the agents.
 	AbandonmentStepInterval = 500 * time.Millisecond
 	// FinalFlush bounds the flush of all partitions.
