@@ -41,8 +41,9 @@ type DiskState struct {
 // isCurrent is false if the node may have missed a recovery.
 func (s DiskState) isCurrent() bool { return s.IsVerified && !s.HasUnverifiedSuspension }
 
-// Tombstones revokes exclusions in the bucket. Its methods return at once, and call onResult from another task.
+// Tombstones revokes exclusions and the states of a sole voter in the bucket.
+// Its methods return at once, and call onResult from another task.
 type Tombstones interface {
-	ReadTombstone(exclusionID uint64, onResult func(exists bool, err error))
-	WriteTombstone(exclusionID uint64, onResult func(err error))
+	ReadTombstone(id uint64, onResult func(exists bool, err error))
+	WriteTombstone(id uint64, onResult func(err error))
 }

@@ -87,7 +87,7 @@ func (f *fixture) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Me
 }
 
 func (f *fixture) Now() time.Duration                           { return f.now }
-func (f *fixture) IsNodeRetired(uint64) bool                    { return false }
+func (f *fixture) HasRetiredAtAddress(*rpb.Member) bool         { return false }
 func (f *fixture) IsNodeRemoved(nodeID uint64) bool             { return nodeID == f.removedNodeID }
 func (f *fixture) NodeID() uint64                               { return f.replicaID }
 func (f *fixture) GetAddress(member *rpb.Member) string         { return fmt.Sprint("node-", member.NodeId) }

@@ -55,6 +55,7 @@ type Group struct {
 	excluder               excluder
 	suspension             suspensionAnswers
 	promotions             pendingVoters
+	soleVoter              soleVoter
 	unverifiedQuorumStarts unverifiedQuorumStarts
 	logLoader              logLoader
 	// followers, reconfigurer and blockage have a leader's state for one term.
@@ -113,6 +114,10 @@ func (s *GroupSet) loadGroup(log *logstore.Group) *Group {
 	}
 	g.excluder.resumeExclusion()
 	g.promotions = pendingVoters{replicaState: &g.replicaState, log: log, metadata: g.metadata}
+	g.soleVoter = soleVoter{
+		replicaState: &g.replicaState, host: s.host, options: &s.options, log: log, metadata: g.metadata,
+	}
+	g.rejoinCheck.announcedVoterIDs = g.metadata.AnnouncedVoterIds
 	g.logLoader = logLoader{
 		replicaState: &g.replicaState, host: s.host, group: g, buffer: g.machine, log: log, store: s.options.Log,
 	}
@@ -143,7 +148,7 @@ func (g *Group) resetLeaderState() {
 	g.followers = followerTracker{replicaState: &g.replicaState, host: g.host, group: g, buffer: g.machine}
 	g.reconfigurer = reconfigurer{
 		replicaState: &g.replicaState, host: g.host, group: g, followers: &g.followers, isReady: g.machine.IsReady,
-		proposer: membershipProposer{&g.replicaState, g.proposeConfChange},
+		proposer: membershipProposer{&g.replicaState, g.proposeConfChange}, tryAnnounce: g.soleVoter.tryAnnounce,
 	}
 }
 

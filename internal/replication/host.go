@@ -53,8 +53,9 @@ type nodeView interface {
 	GetAddress(member *rpb.Member) string
 	GetMemberPeer(member *rpb.Member) *peers.Peer
 	IsNodeRemoved(nodeID uint64) bool
-	// IsNodeRetired reports whether a live peer has given up that identity because its disk was an old copy.
-	IsNodeRetired(nodeID uint64) bool
+	// HasRetiredAtAddress reports whether a live peer at the address of member has given up its identity, because its
+	// disk was an old copy. A copy that retires at another address says nothing about the original.
+	HasRetiredAtAddress(member *rpb.Member) bool
 	GetScheduler() *pacing.Scheduler
 	RefusesLeadership() bool
 	// DrawDelay returns a random delay of one to two times base.

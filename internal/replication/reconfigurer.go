@@ -55,6 +55,8 @@ type reconfigurer struct {
 	}
 	// isReady is StateMachine.IsReady.
 	isReady func() bool
+	// tryAnnounce is that of soleVoter.
+	tryAnnounce func(learner *rpb.Member) bool
 
 	// changeIndex is the log index of the last proposed membership change.
 	changeIndex uint64
@@ -334,6 +336,8 @@ func (r *reconfigurer) hasCurrentQuorumWithout(voter *rpb.Member) bool {
 // voter while another is silent: the group would then need all three other replicas.
 func (r *reconfigurer) tryPromote(learner *rpb.Member) bool {
 	switch outgoing := r.findOutgoingVoter(); {
+	case !r.tryAnnounce(learner):
+		return false
 	case r.GetVoterCount() < len(r.target.Nodes):
 		r.proposer.proposeChange(raftpb.ConfChangeAddNode, learner)
 	case outgoing == nil || r.hasSilentVoterExcept(outgoing):

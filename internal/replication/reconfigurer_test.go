@@ -125,5 +125,6 @@ func TestSilentVoterIsReplacedOnlyWhileOtherVotersRespond(t *testing.T) {
 func (f *fixture) newReconfigurer(followers *followerTracker) *reconfigurer {
 	return &reconfigurer{
 		replicaState: &f.replicaState, host: f, group: f, proposer: f, followers: followers, isReady: f.isReady,
+		tryAnnounce: func(*rpb.Member) bool { return true },
 	}
 }

@@ -37,6 +37,8 @@ type RejoinCheck struct {
 	isLogUnverified bool
 	evidence        []*reporterEvidence
 
+	// announcedVoterIDs is that field of the metadata when the replica was loaded.
+	announcedVoterIDs []uint64
 	// excludedAtStartID is the replica that the record on the disk excluded when this one was loaded, or 0.
 	excludedAtStartID    uint64
 	verificationLossTime time.Duration
@@ -87,12 +89,33 @@ func (c *RejoinCheck) discardOutdatedReports() {
 func (c *RejoinCheck) listMembers() []*rpb.Member {
 	c.discardOutdatedReports()
 	members := c.knownMembership.Members
+	for _, member := range c.knownMembership.Members {
+		if member.IsLearner && c.mayHaveUnreportedPromotion(member) {
+			members = changeMember(members, raftpb.ConfChangeAddNode, member)
+		}
+	}
 	for _, replicaID := range slices.Sorted(maps.Keys(c.reports)) {
 		for _, voter := range c.reports[replicaID].pendingVoters {
 			members = changeMember(members, raftpb.ConfChangeAddNode, voter)
 		}
 	}
 	return members
+}
+
+// mayHaveUnreportedPromotion reports whether learner can be a voter although no report names it as a pending one. In a
+// group that lacks a voter, one entry promotes it. A sole voter commits that entry alone, and the reports of release
+// 0.4.0 have no pending voters.
+func (c *RejoinCheck) mayHaveUnreportedPromotion(learner *rpb.Member) bool {
+	if !isVoter(c.knownMembership, c.replicaID) {
+		return false
+	}
+	switch countVoters(c.knownMembership) {
+	case 1:
+		return slices.Contains(c.announcedVoterIDs, learner.ReplicaId)
+	case 2:
+		return !c.options.Formats.IsActive(clusterformat.Exclusions)
+	}
+	return false
 }
 
 func (c *RejoinCheck) buildView() rejoin.View[uint64] {
@@ -143,11 +166,11 @@ func (c *RejoinCheck) inheritVerification(report *rpb.ReplicaReport) {
 
 // isLost reports whether the cluster has removed the node of member, that node has no such replica, or it has retired
 // with an old disk. That is the one disk fault of the fault model, so this replica's disk is then intact. An empty
-// node at the same address shows nothing, because the member's disk may still exist.
+// node at the same address shows nothing, because the member's disk may still exist. A node that has deleted the
+// replica reports the membership without it, whose voters the check then needs.
 func (c *RejoinCheck) isLost(member *rpb.Member) bool {
 	replicaID, hasAnswered := c.replicaIDs[member.NodeId]
-	// A copy of a disk can retire while the original runs.
-	isRetired := c.host.IsNodeRetired(member.NodeId) && !c.host.GetMemberPeer(member).IsLive(c.host.Now())
+	isRetired := c.host.HasRetiredAtAddress(member) && !c.host.GetMemberPeer(member).IsLive(c.host.Now())
 	return c.host.IsNodeRemoved(member.NodeId) || isRetired || hasAnswered && replicaID != member.ReplicaId
 }
 
@@ -218,6 +241,9 @@ func (c *RejoinCheck) describeWait() string {
 		if !member.IsLearner && member.ReplicaId != c.replicaID && !c.reports[member.ReplicaId].HasReported {
 			silent = append(silent, c.host.GetAddress(member))
 		}
+	}
+	if len(silent) == 0 && c.GetVoterCount() == 1 {
+		return "after its start the only voter needs an answer from the object store and from each promoted learner"
 	}
 	if !c.options.Verifier.GetState(c.host.Now()).IsVerified ||
 		slices.ContainsFunc(c.evidence, (*reporterEvidence).needsStore) {

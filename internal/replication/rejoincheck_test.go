@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
@@ -38,7 +39,7 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 
 func startRejoinCheck(f *fixture) *RejoinCheck {
 	verifier := fixedVerifier{state: DiskState{IsVerified: true}}
-	options := &Options{Verifier: verifier, Tombstones: verifier}
+	options := &Options{Verifier: verifier, Tombstones: verifier, Formats: &clusterformat.Gate{}}
 	c := &RejoinCheck{replicaState: &f.replicaState, host: f, options: options, group: f}
 	c.start(false)
 	return c
@@ -86,6 +87,19 @@ func TestRejoinDiscardsReportsOnlyIfVotersChange(t *testing.T) {
 		c.addReport(&rpb.ReplicaReport{ReplicaId: 4, Round: &c.round})
 		if hasPassed := c.TryPass(c.buildView()); hasPassed != isLearner {
 			t.Errorf("TryPass = %t after the addition of a member with isLearner=%t", hasPassed, isLearner)
+		}
+	}
+}
+
+func TestRejoinOfTwoVotersNeedsLearnerUntilClusterIsFinalized(t *testing.T) {
+	for _, version := range []clusterformat.Version{clusterformat.Oldest, clusterformat.Exclusions} {
+		f := newFixture(t, 1)
+		findMember(f.membership, 3).IsLearner = true
+		c := startRejoinCheck(f)
+		c.options.Formats.RaiseVersions(version, version)
+		c.addReport(&rpb.ReplicaReport{ReplicaId: 2, Round: &c.round, HasCheckedBucket: true})
+		if hasPassed := c.TryPass(c.buildView()); hasPassed != (version == clusterformat.Exclusions) {
+			t.Errorf("TryPass = %t without the learner's report in format version %d", hasPassed, version)
 		}
 	}
 }

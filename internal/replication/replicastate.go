@@ -61,9 +61,10 @@ func (s *replicaState) CanPropose() bool {
 }
 
 // GetVoterCount returns the number of voters in the applied membership.
-func (s *replicaState) GetVoterCount() int {
-	count := 0
-	for _, member := range s.membership.Members {
+func (s *replicaState) GetVoterCount() int { return countVoters(s.membership) }
+
+func countVoters(membership *rpb.Membership) (count int) {
+	for _, member := range membership.Members {
 		if !member.IsLearner {
 			count++
 		}

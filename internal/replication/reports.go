@@ -21,6 +21,7 @@ func (g *Group) tickRejoinCheck() {
 		return
 	}
 	g.rejoinCheck.readTombstones()
+	g.soleVoter.readTombstone()
 	g.tryPassRejoinCheck()
 	if g.rejoinCheck.TryEndVoteRestriction(g.rejoinCheck.buildView()) {
 		g.rejoinCheck.reports = nil
@@ -30,7 +31,8 @@ func (g *Group) tickRejoinCheck() {
 }
 
 func (g *Group) tryPassRejoinCheck() {
-	if g.knownMembership.Index < g.metadata.CreationIndex || !g.rejoinCheck.TryPass(g.rejoinCheck.buildView()) {
+	if g.knownMembership.Index < g.metadata.CreationIndex || g.soleVoter.awaitsStore() ||
+		!g.rejoinCheck.TryPass(g.rejoinCheck.buildView()) {
 		return
 	}
 	g.rejoinCheck.contact = nil

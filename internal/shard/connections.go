@@ -66,10 +66,12 @@ func (c *Connections) GetAddress(member *rpb.Member) string {
 	return c.GetMemberPeer(member).Address
 }
 
-// IsNodeRetired implements replication.Host.
-func (c *Connections) IsNodeRetired(nodeID uint64) bool {
+// HasRetiredAtAddress implements replication.Host. The frames of a copy can have changed the result of GetAddress, and
+// the node can have moved since it became a member, so both addresses must match.
+func (c *Connections) HasRetiredAtAddress(member *rpb.Member) bool {
 	return slices.ContainsFunc(c.sortedPeers, func(p *peers.Peer) bool {
-		return slices.Contains(p.RetiredNodeIDs, nodeID) && p.IsLive(c.loop.now)
+		return slices.Contains(p.RetiredNodeIDs, member.NodeId) && p.IsLive(c.loop.now) &&
+			p.Address == member.Address && p.Address == c.GetAddress(member)
 	})
 }
 

@@ -145,3 +145,19 @@ func TestLargestSnapshotsOfSeveralGroupsFitTheTransport(t *testing.T) {
 		t.Fatalf("a frame has %d bytes, expected at most %d", size, transport.MaxMessageSize)
 	}
 }
+
+func TestOnlyCopyAtTheAddressOfAMemberShowsThatItHasRetired(t *testing.T) {
+	for _, test := range []struct {
+		copyAddress, lastAddress string
+		expected                 bool
+	}{{"first", "first", true}, {"other", "first", false}, {"other", "other", false}, {"first", "other", false}} {
+		c := newConnections(t)
+		member := &rpb.Member{ReplicaId: 2, NodeId: 2, Address: "first"}
+		c.getPeer(member.NodeId, test.lastAddress)
+		p := c.getPeer(4, test.copyAddress)
+		p.RetiredNodeIDs, p.IsConnected, p.LiveUntil = []uint64{member.NodeId}, true, c.loop.now+time.Second
+		if actual := c.HasRetiredAtAddress(member); actual != test.expected {
+			t.Errorf("%+v: HasRetiredAtAddress = %t", test, actual)
+		}
+	}
+}

@@ -439,7 +439,7 @@ type ReplicaMetadata struct {
 	AppendedMemberships []*Membership `protobuf:"bytes,6,rep,name=appended_memberships,json=appendedMemberships,proto3" json:"appended_memberships,omitempty"`
 	// A term of the history that creation_index belongs to, or 0.
 	CreationTerm uint64 `protobuf:"varint,7,opt,name=creation_term,json=creationTerm,proto3" json:"creation_term,omitempty"`
-	// The replica IDs of the learners that this replica may have promoted as the only voter since its last recovery.
+	// The replica IDs of the learners that this replica may have promoted as the only voter.
 	AnnouncedVoterIds []uint64 `protobuf:"fixed64,8,rep,packed,name=announced_voter_ids,json=announcedVoterIds,proto3" json:"announced_voter_ids,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
