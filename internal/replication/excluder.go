@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -47,6 +48,17 @@ type excluder struct {
 	syncedRecord  *rpb.ExclusionRecord
 	unsyncedCount int
 	progress      exclusionProgress
+	probes        voterProbes
+	// revocation is the tombstone for a record that the partner cannot delete.
+	revocation recordRevocation
+}
+
+// recordRevocation follows the exclusion ID of this replica in a record that only its partner has.
+type recordRevocation struct {
+	id uint64
+	// deadline is when the replica stops waiting for the deletion of that record.
+	deadline             time.Duration
+	isWriting, isWritten bool
 }
 
 // exclusionProgress is the state that ends with one exclusion.
@@ -103,8 +115,27 @@ func (e *excluder) dropsMessages(replicaID uint64) bool {
 	return replicaID == excluded || replicaID != partner && !findMember(e.membership, replicaID).GetIsLearner()
 }
 
+// isLive is false for a node that sends frames but does not answer.
 func (e *excluder) isLive(member *rpb.Member) bool {
-	return member != nil && e.host.GetMemberPeer(member).IsLive(e.host.Now())
+	if member == nil {
+		return false
+	}
+	p := e.host.GetMemberPeer(member)
+	return p.IsLive(e.host.Now()) && !e.probes.hasTimedOut(p, e.host.Now())
+}
+
+func (e *excluder) sendProbe(p *peers.Peer) {
+	frame := e.host.GetFrame(p, true)
+	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: e.log.ID(), HasPassedCheck: true})
+}
+
+// repeatProbes sends the queries of voterProbes.
+func (e *excluder) repeatProbes() {
+	for _, member := range e.knownMembership.Members {
+		if p := e.host.FindPeer(member.NodeId); p != nil && e.probes.isPending(p) && p.IsLive(e.host.Now()) {
+			e.sendProbe(p)
+		}
+	}
 }
 
 // getMembers returns nil for a replica of the exclusion that has left the group.
@@ -134,6 +165,7 @@ func (e *excluder) mayStart() bool {
 func (e *excluder) isEnabled() bool { return e.options.Formats.IsActive(clusterformat.Exclusions) }
 
 func (e *excluder) tick() {
+	e.repeatProbes()
 	if e.exclusion.IsActive() {
 		e.endIfObsolete()
 		e.sendRequest()
@@ -144,16 +176,15 @@ func (e *excluder) tick() {
 		return
 	}
 	// After a pause or an isolation of this node, the other voters do not return at the same instant.
-	silenceStart := max(e.host.GetMemberPeer(silent).Keepalives.LastReceive,
-		e.host.GetMemberPeer(partner).ContactStart)
 	now, p := e.host.Now(), e.host.GetMemberPeer(silent)
+	silenceStart := max(cmp.Or(e.probes.startTimes[p.NodeID], p.Keepalives.LastReceive),
+		e.host.GetMemberPeer(partner).ContactStart)
 	if e.probeStart <= silenceStart {
 		e.probeStart = now
 	}
 	// Two followers exchange frames so rarely that one can seem silent when the cluster becomes idle. Only unanswered
 	// queries show a failure.
-	frame := e.host.GetFrame(p, true)
-	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: e.log.ID(), HasPassedCheck: true})
+	e.sendProbe(p)
 	isShutdown := (e.host.RefusesLeadership() || p.RefusesLeadership) && now > e.probeStart
 	if isShutdown || now-silenceStart >= timeouts.ExclusionSilence && now-e.probeStart >= timeouts.LeaderSilence {
 		e.requestStart()
@@ -257,11 +288,13 @@ func (e *excluder) runAfterSync(callback func()) {
 	}
 }
 
-// mayReportTo is false for the partner until the disk's record is certain. Any other node gets syncedRecord, because
-// an unsynced change has had no effect yet, and a stalled disk must not keep the third voter from rejoining.
+// mayReportTo is false for the partner while the disk may get a record that the report would lack. Otherwise the
+// report has syncedRecord, because an unsynced change has had no effect yet, and a stalled disk must not keep another
+// voter from rejoining.
 func (e *excluder) mayReportTo(p *peers.Peer) bool {
 	_, partner := e.getMembers()
-	return e.unsyncedCount == 0 || partner.GetNodeId() != p.NodeID
+	isDeletionPending := e.unsyncedCount == 1 && e.metadata.Exclusion == nil
+	return e.unsyncedCount == 0 || isDeletionPending || partner.GetNodeId() != p.NodeID
 }
 
 func (e *excluder) sendMessage(p *peers.Peer, message *rpb.ExclusionMessage) {
@@ -360,13 +393,31 @@ func (e *excluder) handleOffer(p *peers.Peer, message *rpb.ExclusionMessage) {
 	}
 }
 
-// acceptReport reports whether the rejoin check may use report. Otherwise it asks the sender to end its exclusion.
+// acceptReport reports whether the rejoin check may use report. Otherwise it asks the sender to end its exclusion, and
+// revokes the record if that takes long. It removes a revoked record from report.
 func (e *excluder) acceptReport(p *peers.Peer, report *rpb.ReplicaReport) bool {
-	isAccepted := e.exclusion.AcceptsReport(e.replicaID, report.ReplicaId, decodeExclusionRecord(report.Exclusion))
-	if !isAccepted {
-		e.sendMessage(p, &rpb.ExclusionMessage{Type: rpb.ExclusionMessage_END_REQUEST})
+	record := decodeExclusionRecord(report.Exclusion)
+	if e.exclusion.AcceptsReport(e.replicaID, report.ReplicaId, record) {
+		return true
 	}
-	return isAccepted
+	e.sendMessage(p, &rpb.ExclusionMessage{Type: rpb.ExclusionMessage_END_REQUEST})
+	switch r := &e.revocation; {
+	case r.id != record.PartnerID:
+		*r = recordRevocation{id: record.PartnerID, deadline: e.host.Now() + timeouts.ExclusionSilence}
+	case r.isWritten:
+		report.Exclusion = nil
+		return true
+	case !r.isWriting && e.host.Now() >= r.deadline:
+		r.isWriting = true
+		e.options.Tombstones.WriteTombstone(r.id, func(err error) {
+			e.host.Post(func() {
+				if r.id == record.PartnerID {
+					r.isWriting, r.isWritten = false, err == nil
+				}
+			})
+		})
+	}
+	return false
 }
 
 // isChanging reports whether a shutdown should wait, because the replica is about to get the evidence for its next

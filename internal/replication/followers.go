@@ -46,6 +46,10 @@ type follower struct {
 	catchUp        catchUp
 	// reportedMembers is the membership in the replica's last report.
 	reportedMembers []*rpb.Member
+	// unreportedVoterIDs is that field of the last report.
+	unreportedVoterIDs []uint64
+	// answeredAt is the time of the last heartbeat response.
+	answeredAt time.Duration
 	// needsAppend permits one append without entries.
 	needsAppend bool
 	// Each tick sets isHeartbeatDue until the next heartbeat, and isAppendCheckDue until the next response. The other
@@ -75,9 +79,20 @@ func (t *followerTracker) isCurrent(member *rpb.Member) bool {
 	return member.ReplicaId == t.replicaID || f != nil && f.isCurrent
 }
 
+// isAnswering is false for a follower that sends frames but takes no part in Raft, because it receives nothing or has
+// yet to pass the rejoin check of its current boot. It is true for the leader itself.
+func (t *followerTracker) isAnswering(member *rpb.Member) bool {
+	if member.ReplicaId == t.replicaID {
+		return true
+	}
+	p, answeredAt := t.host.GetMemberPeer(member), t.getFollower(member.ReplicaId).answeredAt
+	return p.IsLive(t.host.Now()) && answeredAt >= p.ContactStart &&
+		t.host.Now()-answeredAt < peers.GetSilenceTimeout(true)
+}
+
 func (t *followerTracker) handleHeartbeatResponse(replicaID uint64) {
 	if f := t.byReplicaID[replicaID]; f != nil {
-		f.missingSince = 0
+		f.missingSince, f.answeredAt = 0, t.host.Now()
 		// raft detects a lost append by an empty one after a heartbeat.
 		f.needsAppend = f.needsAppend || f.isAppendCheckDue || !f.isCurrent
 		f.isAppendCheckDue = false

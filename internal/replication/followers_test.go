@@ -14,8 +14,8 @@ import (
 func newLeaderTracker(t *testing.T) (*fixture, *followerTracker) {
 	f := newFixture(t, 1)
 	followers := &followerTracker{replicaState: &f.replicaState, host: f, group: f, buffer: f}
-	*followers.getFollower(2) = follower{isReplicating: true, isCurrent: true}
-	*followers.getFollower(3) = follower{isReplicating: true, isCurrent: true}
+	*followers.getFollower(2) = follower{isReplicating: true, isCurrent: true, answeredAt: f.now}
+	*followers.getFollower(3) = follower{isReplicating: true, isCurrent: true, answeredAt: f.now}
 	return f, followers
 }
 

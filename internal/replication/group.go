@@ -286,6 +286,9 @@ func (g *Group) step(p *peers.Peer, wire *rpb.RaftMessage) {
 	g.election.contacts.record(wire.From, p)
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if g.leaderID != raft.None && isVoter(g.knownMembership, wire.From) {
+			g.excluder.probes.startProbe(p, g.host.Now())
+		}
 		if !g.mayVote(wire.Term, logEnd{wire.LogTerm, wire.Index}) {
 			g.election.rejectStalePreVote(wire)
 			return

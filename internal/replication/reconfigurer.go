@@ -110,7 +110,7 @@ func (r *reconfigurer) recordFollowerReport(p *peers.Peer, report *rpb.ReplicaRe
 	f.isLoading = report.IsLoading && report.ReplicaId == member.ReplicaId
 	if report.ReplicaId == member.ReplicaId {
 		f.missingSince, f.isApplyBlocked = 0, report.IsApplyBlocked
-		f.reportedMembers = report.Membership.GetMembers()
+		f.reportedMembers, f.unreportedVoterIDs = report.Membership.GetMembers(), report.UnreportedVoterIds
 		if report.IsReady {
 			f.readyAt = r.host.Now()
 		}
@@ -150,8 +150,18 @@ func (r *reconfigurer) countVoters(isSelected func(*rpb.Member) bool) (count int
 
 func (r *reconfigurer) hasSilentVoter() bool { return r.countVoters(r.isLive) < r.GetVoterCount() }
 
-func (r *reconfigurer) hasSilentVoterExcept(voter *rpb.Member) bool {
-	return r.countVoters(func(member *rpb.Member) bool { return member != voter && !r.isLive(member) }) > 0
+// mayReplace reports whether each voter that stays can commit the joint configuration. If outgoing is live, the group
+// also loses nothing by waiting until learner would vote together with each of them.
+func (r *reconfigurer) mayReplace(learner, outgoing *rpb.Member) bool {
+	unreportedIDs := r.followers.getFollower(learner.ReplicaId).unreportedVoterIDs
+	return r.countVoters(func(member *rpb.Member) bool {
+		if member == outgoing {
+			return false
+		}
+		isStopping := member.ReplicaId != r.replicaID && r.host.GetMemberPeer(member).RefusesLeadership
+		return !r.followers.isAnswering(member) || isStopping ||
+			r.isLive(outgoing) && slices.Contains(unreportedIDs, member.ReplicaId)
+	}) == 0
 }
 
 // isServiceable reports whether member is current and has recently reported that it could lead. It
@@ -340,7 +350,7 @@ func (r *reconfigurer) tryPromote(learner *rpb.Member) bool {
 		return false
 	case r.GetVoterCount() < len(r.target.Nodes):
 		r.proposer.proposeChange(raftpb.ConfChangeAddNode, learner)
-	case outgoing == nil || r.hasSilentVoterExcept(outgoing):
+	case outgoing == nil || !r.mayReplace(learner, outgoing):
 		return false
 	default:
 		r.proposer.proposeReplacement(learner, outgoing)

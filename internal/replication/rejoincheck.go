@@ -201,6 +201,22 @@ func (c *RejoinCheck) addReport(report *rpb.ReplicaReport) bool {
 	return true
 }
 
+// listUnreportedVoters returns the IDs of the voters without whose current reports the replica would not vote, even
+// if it is a learner that follows a leader.
+func (c *RejoinCheck) listUnreportedVoters() (replicaIDs []uint64) {
+	if !c.NeedsReports() || c.isNewReplica {
+		return nil
+	}
+	for _, member := range c.listMembers() {
+		report := c.reports[member.ReplicaId]
+		if !member.IsLearner && member.ReplicaId != c.replicaID && (!report.HasReported || report.IsOutdated) &&
+			!c.isLost(member) {
+			replicaIDs = append(replicaIDs, member.ReplicaId)
+		}
+	}
+	return replicaIDs
+}
+
 // listAwaitedVoters returns the silent voters that may hold what this disk has lost. It omits a voter that the
 // evidence will cover if the store has no tombstone.
 func (c *RejoinCheck) listAwaitedVoters() (voters []*rpb.Member) {

@@ -80,9 +80,10 @@ func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
 	if g != nil && !g.excluder.mayReportTo(p) {
 		return // The peer repeats its query.
 	}
+	diskState := s.options.Verifier.GetState(s.host.Now())
 	report := &rpb.ReplicaReport{
 		GroupId: groupID, Round: &round, ObservedPositions: p.Contact.ListPositions(),
-		HasCheckedBucket: s.options.Verifier.GetState(s.host.Now()).isCurrent(),
+		HasCheckedBucket: diskState.isCurrent(),
 	}
 	if g != nil {
 		end := g.getLogEnd()
@@ -90,7 +91,8 @@ func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
 		report.ExcludedAtStartId = g.rejoinCheck.excludedAtStartID
-		report.PendingVoters = g.promotions.listMembers()
+		report.PendingVoters, report.UnreportedVoterIds = g.promotions.listMembers(), g.rejoinCheck.listUnreportedVoters()
+		report.IsSuspensionChecked = g.suspension.isChecked(diskState, g.knownMembership, s.host.NodeID())
 		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
@@ -128,6 +130,7 @@ func (s *GroupSet) handleReport(p *peers.Peer, report *rpb.ReplicaReport) {
 	}
 	g.reconfigurer.recordFollowerReport(p, report)
 	g.suspension.addReport(p.NodeID, report)
+	g.excluder.probes.recordAnswer(p.NodeID)
 	g.rejoinCheck.inheritVerification(report)
 	if !g.rejoinCheck.NeedsReports() || !g.excluder.acceptReport(p, report) {
 		return

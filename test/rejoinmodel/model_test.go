@@ -43,6 +43,12 @@ func newExclusionModel(excluded nodeID, limits bounds) model {
 	return model{bounds: limits, excludedNodes: 1 << excluded, forgetsPositions: true}
 }
 
+func newRevocationModel(excluded nodeID, limits bounds) model {
+	m := newExclusionModel(excluded, limits)
+	m.revokesRecords = true
+	return m
+}
+
 func TestProtocolIsSafe(t *testing.T) {
 	models := []model{
 		{bounds: restartBounds},
@@ -54,6 +60,7 @@ func TestProtocolIsSafe(t *testing.T) {
 		newExclusionModel(nodeA, exclusionBounds),
 		newExclusionModel(nodeB, bounds{1, 1, 0, 1, 2}),
 		newExclusionModel(nodeC, bounds{1, 1, 0, 1, 2}),
+		newRevocationModel(nodeA, bounds{1, 1, 0, 0, 2}),
 		{bounds: bounds{1, 1, 0, 0, 0}, move: moves[0]},
 	}
 	if *isLong {
@@ -73,7 +80,7 @@ func listLongModels() (models []model) {
 	}
 	for _, id := range []nodeID{nodeA, nodeB, nodeC} {
 		for _, limits := range []bounds{{2, 2, 0, 0, 2}, {1, 1, 1, 0, 2}, {1, 1, 0, 1, 3}, {1, 1, 0, 0, 4}} {
-			models = append(models, newExclusionModel(id, limits))
+			models = append(models, newExclusionModel(id, limits), newRevocationModel(id, limits))
 		}
 		models = append(models, model{bounds: restartBounds, provingNodes: allNodes &^ (1 << id)})
 	}
@@ -163,6 +170,10 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 			newExclusionModel(nodeB, bounds{1, 1, 0, 1, 2}), uncheckedSplit,
 		},
 		{"shared record", ruleSharedRecord, newExclusionModel(nodeA, bounds{1, 1, 1, 0, 2}), uncheckedSplit},
+		{
+			"revoke reported record", ruleRevokeReportedRecord,
+			newRevocationModel(nodeA, bounds{1, 1, 1, 0, 2}), uncheckedSplit,
+		},
 	} {
 		test.model.omittedRule = test.rule
 		t.Run(test.name, func(t *testing.T) {

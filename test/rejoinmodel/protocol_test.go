@@ -69,6 +69,8 @@ const (
 	ruleEndUnstoredExclusion
 	// A report whose record names the recipient as the partner counts only if the recipient has that record.
 	ruleSharedRecord
+	// A recipient that uses such a report nevertheless first writes the tombstone of its ID in the record.
+	ruleRevokeReportedRecord
 )
 
 func (m *model) has(r rule) bool { return m.omittedRule != r }

@@ -82,11 +82,18 @@ func (m *model) newReport(s *state, from, to nodeID) message {
 
 func (m *model) receiveReport(s *state, received message) (response message) {
 	recipient := &s.nodes[received.to]
+	isRejected := recipient.check.NeedsReports() && m.has(ruleSharedRecord) &&
+		!recipient.exclusion.AcceptsReport(uint8(received.to), uint8(received.from), received.record)
+	if isRejected && m.revokesRecords {
+		if m.has(ruleRevokeReportedRecord) {
+			s.tombstones |= 1 << received.record.PartnerID
+		}
+		received.record, isRejected = rejoin.ExclusionRecord[uint8]{}, false
+	}
 	switch {
 	case received.to == nodeB && received.isNewerThanBackup && s.phase == afterDiskFault && m.has(rulePeerPosition):
 		s.retireB()
-	case recipient.check.NeedsReports() && m.has(ruleSharedRecord) &&
-		!recipient.exclusion.AcceptsReport(uint8(received.to), uint8(received.from), received.record):
+	case isRejected:
 		recipient.reporters |= 1 << received.from
 		return s.newExclusionMessage(endRequest, received.to, received.from, rejoin.Offer[uint8]{})
 	case m.addReport(recipient, received) && s.delayed.kind == report && s.delayed.to == received.to:

@@ -20,6 +20,8 @@ type model struct {
 	provingNodes nodeSet
 	// excludedNodes are those that the others may exclude.
 	excludedNodes nodeSet
+	// revokesRecords lets a replica write a tombstone and use the report, in place of rejecting one for its record.
+	revokesRecords bool
 	move
 	bounds
 }

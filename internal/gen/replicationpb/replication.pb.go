@@ -1143,6 +1143,10 @@ type ReplicaReport struct {
 	PendingVoters []*Member `protobuf:"bytes,17,rep,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
 	// The replica that this one excluded at its start, or 0.
 	ExcludedAtStartId uint64 `protobuf:"fixed64,18,opt,name=excluded_at_start_id,json=excludedAtStartId,proto3" json:"excluded_at_start_id,omitempty"`
+	// The voters without whose reports the replica would not vote.
+	UnreportedVoterIds []uint64 `protobuf:"fixed64,19,rep,packed,name=unreported_voter_ids,json=unreportedVoterIds,proto3" json:"unreported_voter_ids,omitempty"`
+	// Whether the other members have shown that no recovery has replaced the replica during its node's last suspension.
+	IsSuspensionChecked bool `protobuf:"varint,20,opt,name=is_suspension_checked,json=isSuspensionChecked,proto3" json:"is_suspension_checked,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
@@ -1279,6 +1283,20 @@ func (x *ReplicaReport) GetExcludedAtStartId() uint64 {
 		return x.ExcludedAtStartId
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetUnreportedVoterIds() []uint64 {
+	if x != nil {
+		return x.UnreportedVoterIds
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetIsSuspensionChecked() bool {
+	if x != nil {
+		return x.IsSuspensionChecked
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetIsLoading() bool {
@@ -1648,7 +1666,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12(\n" +
-	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xd7\x05\n" +
+	"\x10has_passed_check\x18\x03 \x01(\bR\x0ehasPassedCheck\"\xbd\x06\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1668,7 +1686,9 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\texclusion\x18\x0f \x01(\v2!.qcommit.internal.ExclusionRecordR\texclusion\x12&\n" +
 	"\x0fis_log_verified\x18\x10 \x01(\bR\risLogVerified\x12?\n" +
 	"\x0epending_voters\x18\x11 \x03(\v2\x18.qcommit.internal.MemberR\rpendingVoters\x12/\n" +
-	"\x14excluded_at_start_id\x18\x12 \x01(\x06R\x11excludedAtStartId\x12\x1d\n" +
+	"\x14excluded_at_start_id\x18\x12 \x01(\x06R\x11excludedAtStartId\x120\n" +
+	"\x14unreported_voter_ids\x18\x13 \x03(\x06R\x12unreportedVoterIds\x122\n" +
+	"\x15is_suspension_checked\x18\x14 \x01(\bR\x13isSuspensionChecked\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x1b\n" +

@@ -39,11 +39,13 @@ const (
 //  4. To end an exclusion, a replica deletes its record. It readmits the voter once the partner has ended its
 //     exclusion too, or once the store has a tombstone of its ID. It may end at any time.
 //  5. A report whose record names this replica as the partner counts only if this replica has the same record.
-//     Otherwise the reporter must end its exclusion first.
+//     Otherwise the reporter must end its exclusion first, or this replica writes the tombstone of its own ID in that
+//     record, after which the report counts as one without a record.
 //
 // The caller writes GetRecord to the WAL whenever it changes, behind the term and the entries. Until that write is
-// synced, it sends no report, no end request and no confirmation for the group, and writes no tombstone. The record
-// survives a snapshot, and the child of a split starts without one.
+// synced, it sends no end request and no confirmation for the group, and writes no tombstone. Its reports have the
+// synced record, and the partner gets none while a new record is unsynced. The record survives a snapshot, and the child
+// of a split starts without one.
 type Exclusion[N Number] struct {
 	phase  exclusionPhase
 	record ExclusionRecord[N]
