@@ -102,6 +102,7 @@ func Start(config Config) (*Node, error) {
 		func() error { return n.host.Run(n.ctx, n.listApplications()) },
 		func() error { return n.agent.Run(n.ctx) },
 		func() error { n.verifier.Run(n.ctx); return nil },
+		n.startPositionRecords,
 		n.maintainDirectory,
 		n.monitorReadiness,
 		n.monitorHealth,

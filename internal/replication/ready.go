@@ -35,6 +35,9 @@ func (g *Group) process() {
 
 func (g *Group) handleReady(ready raft.Ready) {
 	g.updateRole(ready)
+	if len(ready.Messages) > 0 && !g.rejoinCheck.IsPending() && !g.options.NodeState.HasActiveReplica() {
+		g.options.NodeState.NoteActiveReplica()
+	}
 	for _, message := range ready.Messages {
 		switch {
 		case !g.isRunning():

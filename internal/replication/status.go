@@ -32,6 +32,11 @@ type GroupStatus struct {
 	FullNodeIDs []uint64
 }
 
+// MayServe reports whether the replica has passed its rejoin check with a log that is not behind the bucket.
+func (g *Group) MayServe() bool {
+	return !g.rejoinCheck.IsPending() && g.machine.IsReady() || g.isLoading()
+}
+
 // GetStatus returns the replica's view of its group.
 func (g *Group) GetStatus() GroupStatus {
 	status := GroupStatus{

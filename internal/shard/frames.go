@@ -65,6 +65,7 @@ func (c *Connections) fillFrameHeader(p *peers.Peer, frame *rpb.Frame) {
 	frame.ProtocolVersion, frame.ClusterId = protocolVersion, c.loop.ClusterID()
 	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = c.loop.NodeID(), p.NodeID, c.options.Identity.Address()
 	frame.Position, frame.WallTime = c.getPosition(), c.options.Runtime.Now().UnixMicro()
+	frame.IsPositionTentative = !c.options.NodeState.HasActiveReplica()
 	frame.FormatVersionLimit = uint32(c.options.Formats.GetSupportedVersion()) + 1
 }
 

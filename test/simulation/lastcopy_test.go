@@ -3,12 +3,14 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/memdisk"
 )
 
 // flushAndSettle returns once the maintenance has published its last manifest.
@@ -98,4 +100,49 @@ func TestLatePutOfPositionRecordDoesNotUndoRevocation(t *testing.T) {
 		reconnectA()
 		s.requireAbandonedCopies(value, 2)
 	})
+}
+
+// startSnapshotsByMistake runs the machines from saved, and then returns them to their current disks.
+func (s *scenario) startSnapshotsByMistake(saved snapshots, machines ...*machine) {
+	current := map[*machine]*memdisk.Disk{}
+	for _, m := range machines {
+		m.stopProcess(true)
+		current[m] = m.disk
+	}
+	s.store.intercept = nil
+	for _, m := range machines {
+		m.mayRetire = true
+		m.replaceDisk(saved[m])
+	}
+	s.requireNoService(15 * time.Second)
+	var releases []func()
+	for _, m := range machines {
+		releases = append(releases, s.shutDown(m))
+	}
+	for index, m := range machines {
+		m.mayRetire = false
+		m.replaceDisk(current[m])
+		releases[index]()
+	}
+}
+
+func TestCurrentDisksResumeAfterSnapshotsHaveStarted(t *testing.T) {
+	for _, count := range []int{2, replicaCount} {
+		t.Run(fmt.Sprint(count, " snapshots"), func(t *testing.T) {
+			configure := func(s *settings) {
+				useExclusions(s)
+				s.sessionCount = 24 // Each partition has a session, and so a manifest that the snapshots lack.
+			}
+			runScenario(t, configure, func(s *scenario) {
+				s.waitForInitialSplits()
+				machines := s.machines[:count]
+				saved := s.takeUnrecordedSnapshots(machines...)
+				s.commitToAllSessions()
+				s.requireFlush()
+				s.commitToAllSessions()
+				s.startSnapshotsByMistake(saved, machines...)
+				s.commitToAllSessions()
+			})
+		})
+	}
 }

@@ -1361,8 +1361,10 @@ type Frame struct {
 	ExclusionMessages []*ExclusionMessage `protobuf:"bytes,43,rep,name=exclusion_messages,json=exclusionMessages,proto3" json:"exclusion_messages,omitempty"`
 	// The identities that the sender's data directory has given up because it was an old copy.
 	RetiredNodeIds []uint64 `protobuf:"fixed64,44,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No replica of the sender has taken part in Raft in this boot, so its next boot need not contain position.
+	IsPositionTentative bool `protobuf:"varint,45,opt,name=is_position_tentative,json=isPositionTentative,proto3" json:"is_position_tentative,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -1563,6 +1565,13 @@ func (x *Frame) GetRetiredNodeIds() []uint64 {
 	return nil
 }
 
+func (x *Frame) GetIsPositionTentative() bool {
+	if x != nil {
+		return x.IsPositionTentative
+	}
+	return false
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1693,7 +1702,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x1b\n" +
 	"\tmay_split\x18R \x01(\bR\bmaySplitB\b\n" +
-	"\x06_roundJ\x04\b\v\x10\x0f\"\xf9\a\n" +
+	"\x06_roundJ\x04\b\v\x10\x0f\"\xad\b\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1725,7 +1734,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\ris_index_full\x18\x1e \x01(\bR\visIndexFull\x12 \n" +
 	"\vimpairments\x18( \x01(\rR\vimpairments\x12Q\n" +
 	"\x12exclusion_messages\x18+ \x03(\v2\".qcommit.internal.ExclusionMessageR\x11exclusionMessages\x12(\n" +
-	"\x10retired_node_ids\x18, \x03(\x06R\x0eretiredNodeIdsJ\x04\b\x18\x10\x19J\x04\b)\x10*J\x04\b*\x10+B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
+	"\x10retired_node_ids\x18, \x03(\x06R\x0eretiredNodeIds\x122\n" +
+	"\x15is_position_tentative\x18- \x01(\bR\x13isPositionTentativeJ\x04\b\x18\x10\x19J\x04\b)\x10*J\x04\b*\x10+B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once

@@ -435,6 +435,7 @@ func (m *Frame) CloneVT() *Frame {
 	r.EchoedProbeTime = m.EchoedProbeTime
 	r.IsIndexFull = m.IsIndexFull
 	r.Impairments = m.Impairments
+	r.IsPositionTentative = m.IsPositionTentative
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -1595,6 +1596,18 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPositionTentative {
+		i--
+		if m.IsPositionTentative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.RetiredNodeIds) > 0 {
 		for iNdEx := len(m.RetiredNodeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2330,6 +2343,9 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if len(m.RetiredNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredNodeIds)*8)) + len(m.RetiredNodeIds)*8
+	}
+	if m.IsPositionTentative {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5397,6 +5413,26 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredNodeIds", wireType)
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPositionTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPositionTentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8477,6 +8513,26 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredNodeIds", wireType)
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPositionTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPositionTentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

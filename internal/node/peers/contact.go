@@ -59,8 +59,8 @@ func (c *Contact) ListPositions() []*rpb.Position {
 	return slices.Clone(c.positions)
 }
 
-// recordPositionLocked adds a boot only if it hasNonce. A copy of the peer's disk never receives the nonce.
-func (c *Contact) recordPositionLocked(position *rpb.Position, hasNonce bool) {
+// recordPositionLocked adds an unknown boot only if mayAddBoot.
+func (c *Contact) recordPositionLocked(position *rpb.Position, mayAddBoot bool) {
 	for index, known := range c.positions {
 		if known.BootId == position.BootId {
 			if position.Sequence > known.Sequence {
@@ -69,7 +69,7 @@ func (c *Contact) recordPositionLocked(position *rpb.Position, hasNonce bool) {
 			return
 		}
 	}
-	if !hasNonce {
+	if !mayAddBoot {
 		return
 	}
 	c.positions = append(c.positions, position)
@@ -129,7 +129,9 @@ func (t *Contacts) AdmitFrame(now time.Duration, frame *rpb.Frame, isLocalIdle b
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	h := &c.handshake
-	c.recordPositionLocked(frame.Position, frame.EchoedNonce == h.nonce)
+	// The boot of a copy of the peer's disk would retire the original. Beside that, it never receives the nonce. In its
+	// place, it stays tentative until a report has revealed it.
+	c.recordPositionLocked(frame.Position, frame.EchoedNonce == h.nonce && !frame.IsPositionTentative)
 	if h.bootID != frame.Position.BootId {
 		if now < c.liveUntil {
 			return Admission{}, false // The sender is an earlier boot, or runs on a copy of the peer's disk.

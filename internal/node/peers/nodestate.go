@@ -11,6 +11,7 @@ type NodeState struct {
 	healthFlags              atomic.Uint32
 	isDraining               atomic.Bool
 	hasUnverifiedQuorumStart atomic.Bool
+	hasActiveReplica         atomic.Bool
 
 	removalMutex sync.Mutex // orders the replacements of removedNodeIDs
 	// removedNodeIDs is an immutable snapshot, or nil.
@@ -30,6 +31,12 @@ func (s *NodeState) StartDraining() { s.isDraining.Store(true) }
 
 // IsDraining reports whether the node is transferring its leaderships before a shutdown.
 func (s *NodeState) IsDraining() bool { return s.isDraining.Load() }
+
+// NoteActiveReplica makes HasActiveReplica true for the rest of this boot.
+func (s *NodeState) NoteActiveReplica() { s.hasActiveReplica.Store(true) }
+
+// HasActiveReplica reports whether a replica may have taken part in Raft in this boot.
+func (s *NodeState) HasActiveReplica() bool { return s.hasActiveReplica.Load() }
 
 // NoteUnverifiedQuorumStart makes HasUnverifiedQuorumStart true for the rest of this boot.
 func (s *NodeState) NoteUnverifiedQuorumStart() { s.hasUnverifiedQuorumStart.Store(true) }

@@ -48,6 +48,8 @@ type Verifier struct {
 	signal sched.Signal
 	// isVerified is true once the record of earlier boots was read and agrees with the disk.
 	isVerified atomic.Bool
+	// isRecording is true once the record may name this boot.
+	isRecording atomic.Bool
 	// hasCaughtUp is true once every replica has finished its rejoin check.
 	hasCaughtUp atomic.Bool
 	// hasForeignRecord is true while the record is damaged, or that of a copy, which would retire the next boot.
@@ -89,6 +91,13 @@ func (v *Verifier) NoteCheckpoint(now time.Duration) {
 // NoteCaughtUp implements replication.DiskVerifier.
 func (v *Verifier) NoteCaughtUp() { v.hasCaughtUp.Store(true) }
 
+// StartRecording permits the writes of the record. Each retires every other copy of the disk, including the current one
+// if this one is old, so the node must first be able to serve from it.
+func (v *Verifier) StartRecording() {
+	v.isRecording.Store(true)
+	v.signal.Notify()
+}
+
 // Run verifies the node's position record and then keeps it current until ctx is canceled.
 func (v *Verifier) Run(ctx context.Context) {
 	for v.options.GetClusterID() == 0 && ctx.Err() == nil {
@@ -105,7 +114,7 @@ func (v *Verifier) Run(ctx context.Context) {
 		position := v.getPosition()
 		err := v.verifyRecord(ctx)
 		isWriteDue := isWriteRequested && (written == nil || position.Sequence != written.Sequence)
-		if err == nil && (isWriteDue || v.hasForeignRecord.Load()) {
+		if err == nil && v.isRecording.Load() && (isWriteDue || v.hasForeignRecord.Load()) {
 			if err = v.writeRecord(ctx); err == nil {
 				written = position
 				v.hasForeignRecord.Store(false)
@@ -131,7 +140,7 @@ func (v *Verifier) waitForWriteRequest(ctx context.Context, written *rpb.Positio
 	runtime := v.options.Runtime
 	deadline := runtime.Elapsed() + timeouts.RoutinePositionRecordInterval
 	for runtime.Elapsed() < deadline && ctx.Err() == nil {
-		if v.signal.Wait(ctx, max(0, deadline-runtime.Elapsed())) && v.getPosition().Sequence != written.Sequence {
+		if v.signal.Wait(ctx, max(0, deadline-runtime.Elapsed())) && v.getPosition().Sequence != written.GetSequence() {
 			return true
 		}
 	}
@@ -195,9 +204,9 @@ func (v *Verifier) verifyRecord(ctx context.Context) error {
 	return nil
 }
 
-// WriteFinalRecord records the position of a closed log, unless the earlier record is unverified.
+// WriteFinalRecord records the position of a closed log, unless the earlier record is unverified or must stay.
 func (v *Verifier) WriteFinalRecord(ctx context.Context) error {
-	if !v.isVerified.Load() {
+	if !v.isVerified.Load() || !v.isRecording.Load() {
 		return nil
 	}
 	if err := v.verifyRecord(ctx); err != nil {
