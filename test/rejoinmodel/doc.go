@@ -12,8 +12,10 @@
 //   - There is no clock. At each decision of a replica, any set of the other voters can count as silent.
 //   - Every node can read the store, whose position records reveal no rollback.
 //   - An append carries a prefix of the leader's log, so it also stands for a snapshot.
-//   - A fourth node can replace one of the three voters, through a joint configuration.
+//   - A fourth node can replace one of the three voters, through a joint configuration. That voter can then delete its
+//     replica, and answer that it has none.
 //   - Any entry can be a split, whose child is another instance of the model. B must know that it may have applied it.
 //   - A node of release 0.4.0 is one with a true disk proof and without exclusions.
+//   - No recovery leaves a sole voter, and no disk runs beside its copy. The simulation covers both.
 //   - A node that is down or partitioned is a node that takes no step. A retired node never returns.
 package rejoinmodel

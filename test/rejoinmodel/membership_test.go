@@ -83,3 +83,31 @@ func (m *model) visitApplies(s *state, id nodeID, visit visitor) {
 	}
 	visit(step{action: "applies a membership", node: id}, next)
 }
+
+// visitDeletion stands for the entry that removes the outgoing voter. The quorum that commits it has applied the new
+// membership.
+func (m *model) visitDeletion(s *state, id nodeID, visit visitor) {
+	if !m.deletesOutgoing || id != m.outgoing || id == nodeB {
+		return
+	}
+	var appliers nodeSet
+	for other := range m.getNodeCount() {
+		if s.nodes[other].membership == newMembership {
+			appliers |= 1 << other
+		}
+	}
+	if m.isQuorum(appliers, newMembership) {
+		next := *s
+		next.nodes[id] = node{memory: memory{role: retired, isDeleted: true}}
+		visit(step{action: "deletes its replica", node: id}, next)
+	}
+}
+
+// addMissingReplicaReport passes the answer of a node that has deleted its replica to the check of recipient.
+func (m *model) addMissingReplicaReport(recipient *node, id, sender nodeID) {
+	if m.has(ruleRemovalMembership) {
+		m.observeMembership(recipient, newMembership)
+	}
+	recipient.reports[sender].IsLost = true
+	m.tryPassRejoinCheck(recipient, id, 0)
+}

@@ -49,6 +49,10 @@ func newRevocationModel(excluded nodeID, limits bounds) model {
 	return m
 }
 
+func newDeletionModel(change move, limits bounds) model {
+	return model{bounds: limits, move: change, deletesOutgoing: true, forgetsPositions: true}
+}
+
 func TestProtocolIsSafe(t *testing.T) {
 	models := []model{
 		{bounds: restartBounds},
@@ -62,6 +66,7 @@ func TestProtocolIsSafe(t *testing.T) {
 		newExclusionModel(nodeC, bounds{1, 1, 0, 1, 2}),
 		newRevocationModel(nodeA, bounds{1, 1, 0, 0, 2}),
 		{bounds: bounds{1, 1, 0, 0, 0}, move: moves[0]},
+		newDeletionModel(moves[0], bounds{1, 2, 0, 0, 0}),
 	}
 	if *isLong {
 		models = append(models, listLongModels()...)
@@ -86,7 +91,7 @@ func listLongModels() (models []model) {
 	}
 	for _, change := range moves {
 		models = append(models, model{bounds: minimalBounds, move: change})
-		models = append(models, model{bounds: bounds{1, 2, 0, 0, 0}, move: change})
+		models = append(models, model{bounds: bounds{1, 2, 0, 0, 0}, move: change, deletesOutgoing: true})
 		models = append(models, model{bounds: bounds{1, 1, 1, 0, 0}, move: change})
 	}
 	return append(models, model{bounds: exclusionBounds, excludedNodes: allNodes})
@@ -100,6 +105,7 @@ func TestRandomPathsAreSafe(t *testing.T) {
 	for _, change := range append([]move{{}}, moves...) {
 		for _, limits := range []bounds{{3, 3, 1, 0, 2}, {4, 4, 3, 2, 6}} {
 			m := model{bounds: limits, excludedNodes: allNodes, move: change, forgetsPositions: limits.delayLimit == 0}
+			m.deletesOutgoing, m.revokesRecords = true, limits.delayLimit == 0
 			t.Run(fmt.Sprint(m), func(t *testing.T) {
 				t.Parallel()
 				requireViolation(t, m.walk(1, pathCount), noViolation)
@@ -147,6 +153,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 			"reports of membership", ruleReportsOfMembership,
 			model{bounds: bounds{1, 2, 0, 0, 0}, move: moves[0]}, uncheckedSplit,
 		},
+		{"removal membership", ruleRemovalMembership, newDeletionModel(moves[0], bounds{1, 2, 0, 0, 0}), uncheckedSplit},
 		{"pending voters", rulePendingVoters, model{bounds: minimalBounds, move: moves[0]}, twoLeaders},
 		{
 			"own promotion", rulePendingOwnPromotion,

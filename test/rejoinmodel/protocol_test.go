@@ -41,7 +41,9 @@ const (
 	ruleReportsOfMembership
 	// A check also needs the report of a learner whose promotion is in a reporter's log, even if that is not applied.
 	rulePendingVoters
-	// That learner does the check of a voter.
+	// A node that has deleted its replica reports the membership without it.
+	ruleRemovalMembership
+	// A pending voter does the check of a voter.
 	rulePendingOwnPromotion
 	// That learner's log does not restrict votes.
 	rulePendingLog

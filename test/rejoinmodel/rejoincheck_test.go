@@ -202,6 +202,9 @@ func (m *model) completeCheck(s *state, id nodeID) node {
 		peer := reportCount % m.getNodeCount()
 		if reporter := &s.nodes[peer]; reporter.role == retired {
 			silentNodes |= 1 << peer
+			if reporter.isDeleted {
+				m.addMissingReplicaReport(&checked, id, peer)
+			}
 			checked.reports[peer].IsLost = true
 		} else if peer != id {
 			m.addReport(&checked, message{

@@ -22,6 +22,8 @@ type model struct {
 	excludedNodes nodeSet
 	// revokesRecords lets a replica write a tombstone and use the report, in place of rejecting one for its record.
 	revokesRecords bool
+	// deletesOutgoing lets the outgoing voter of the move delete its replica.
+	deletesOutgoing bool
 	move
 	bounds
 }
@@ -83,6 +85,7 @@ func (m *model) visitLocalSteps(s *state, id nodeID, visit visitor) {
 	m.visitRejoinSteps(s, id, visit)
 	m.visitExclusionSteps(s, id, visit)
 	m.visitApplies(s, id, visit)
+	m.visitDeletion(s, id, visit)
 	if current.role < leader && current.term < m.termLimit && m.mayCampaign(current, id) {
 		next := *s
 		next.writeDisk(id)
@@ -105,6 +108,11 @@ func (m *model) visitLocalSteps(s *state, id nodeID, visit visitor) {
 }
 
 func (m *model) visitReports(s *state, id, peer nodeID, visit visitor) {
+	if s.nodes[peer].isDeleted && s.nodes[id].check.NeedsReports() {
+		next := *s
+		m.addMissingReplicaReport(&next.nodes[id], id, peer)
+		visit(step{action: "learns that " + peer.String() + " has no replica", node: id}, next)
+	}
 	if m.needsReport(&s.nodes[id], peer) && s.nodes[peer].role != retired {
 		next := *s
 		response := m.newReport(&next, peer, id)

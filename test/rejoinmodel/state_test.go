@@ -81,8 +81,10 @@ const (
 
 // memory is the part of a node that a restart resets.
 type memory struct {
-	role  role
-	votes nodeSet
+	role role
+	// isDeleted is true for a retired node that has deleted its removed replica, and still answers.
+	isDeleted bool
+	votes     nodeSet
 	// unsyncedCount is the number of entries at the end of a leader's log that a restart loses.
 	unsyncedCount uint8
 	// matchOfB is the log length that B has acknowledged to this leader.
