@@ -10,8 +10,10 @@ import (
 	"github.com/qcommit/qcommit/internal/node/identity"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/shard"
 )
 
 // inspectionCacheSize bounds the entries that the inspection of a retired log keeps in memory.
@@ -66,10 +68,17 @@ func (n *Node) classifyRetiredLog(directory string) (kind string, err error) {
 			continue
 		}
 		stored, err := partition.OpenStoredLog(log)
+		hasLaterCopy := err == nil && isSameCluster && isContinued(clusterMap, store, log, stored.GetLastHash())
+		if hasLaterCopy {
+			hasLaterCopy, err = shard.RunOnLoop(n.ctx, n.host, sched.NoTimeout, func() (bool, error) {
+				replica := n.host.GetGroup(log.ID())
+				return replica == nil || !replica.HasOverwrittenLog(log), nil
+			})
+		}
 		switch {
 		case err != nil:
 			return "", fmt.Errorf("partition %016x: %w", log.ID(), err)
-		case isSameCluster && isContinued(clusterMap, store, log, stored.GetLastHash()) || !stored.HasUnflushedWrites():
+		case hasLaterCopy || !stored.HasUnflushedWrites():
 		case isSameCluster:
 			return divergedLog, nil
 		default:

@@ -171,6 +171,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) error {
 	g.appliedIndex = g.checkpointIndex
 	g.unverifiedQuorumStarts = unverifiedQuorumStarts{
 		firstEntries: checkpoint.UnverifiedQuorumStarts, appliedTerm: snapshot.GetMetadata().GetTerm(),
+		termStarts: checkpoint.TermStarts,
 	}
 	g.splits = splits{entries: checkpoint.Splits}
 	defer g.set.publishLastChildID(g)
@@ -222,7 +223,7 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 		g.checkpointIndex, g.checkpointState = index, state
 		g.log.Checkpoint(encodeCheckpoint(index, term, &rpb.Checkpoint{
 			Membership: g.membership, State: state, UnverifiedQuorumStarts: g.unverifiedQuorumStarts.firstEntries,
-			Splits: g.splits.entries,
+			Splits: g.splits.entries, TermStarts: g.unverifiedQuorumStarts.termStarts,
 		}))
 		g.options.Verifier.NoteCheckpoint(g.host.Now())
 	}

@@ -35,7 +35,7 @@ func ContinuesLog(groupID uint64, membership *rpb.Membership, log *logstore.Grou
 		return true
 	}
 	if GetHistoryID(lastTerm) == GetHistoryID(membership.Term) {
-		return groupID != log.ID() || !contradictsCommittedEntries(membership, log)
+		return groupID != log.ID() || !contradictsCommittedEntries(log, membership.Term, membership.Index)
 	}
 	end := logEnd{lastTerm, lastIndex}.toRejoinLogEnd()
 	return slices.ContainsFunc(membership.RecoveredLogEnds, func(survivor *rpb.EntryPosition) bool {
@@ -44,11 +44,24 @@ func ContinuesLog(groupID uint64, membership *rpb.Membership, log *logstore.Grou
 	})
 }
 
-// contradictsCommittedEntries is true only if old disks have committed membership.
-func contradictsCommittedEntries(membership *rpb.Membership, log *logstore.Group) bool {
+// contradictsCommittedEntries reports whether the committed entry with term and index cannot be in one log with those
+// of log. Within one history, only a quorum of old disks commits such an entry.
+func contradictsCommittedEntries(log *logstore.Group, term, index uint64) bool {
 	commitTerm, commitIndex := log.GetLastCommitted()
-	return membership.Index != 0 && membership.Index <= commitIndex && membership.Term > commitTerm ||
-		membership.Index > commitIndex && membership.Term < commitTerm
+	if index == 0 || index > commitIndex {
+		return index != 0 && term < commitTerm
+	}
+	storedTerm, err := log.Term(index) // The term of a lost record is 0.
+	return term > commitTerm || err == nil && storedTerm != 0 && storedTerm != term
+}
+
+// HasOverwrittenLog reports whether a recent term of this replica has replaced a committed entry of log, which is that
+// of another replica of the group.
+func (g *Group) HasOverwrittenLog(log *logstore.Group) bool {
+	starts := slices.Concat(g.unverifiedQuorumStarts.firstEntries, g.unverifiedQuorumStarts.termStarts)
+	return slices.ContainsFunc(starts, func(start *rpb.EntryPosition) bool {
+		return contradictsCommittedEntries(log, start.Term, start.Index)
+	})
 }
 
 // inheritRecoveries copies what the earlier recoveries have recorded from previous to next. A replay can split after

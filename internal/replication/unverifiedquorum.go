@@ -25,8 +25,8 @@ import (
 const (
 	// TermGap is the number of terms in rule 2.
 	TermGap = 1000
-	// maxUnverifiedQuorumStartCount bounds the starts that a checkpoint records.
-	maxUnverifiedQuorumStartCount = 16
+	// maxRecordedStartCount bounds the starts of each kind that a checkpoint records.
+	maxRecordedStartCount = 16
 )
 
 // ErrDivergedLog is passed to Host.Fail when the log may hold the only copy of acknowledged commits.
@@ -36,18 +36,30 @@ var ErrDivergedLog = errors.New("the log may hold acknowledged commits that the 
 type unverifiedQuorumStarts struct {
 	// firstEntries holds the first committed entry after each term gap, in log order.
 	firstEntries []*rpb.EntryPosition
-	appliedTerm  uint64
+	// termStarts does so for every term. A quorum of old disks needs no gap if all voters have restarted.
+	termStarts  []*rpb.EntryPosition
+	appliedTerm uint64
 	// commitRecordTime is when the commit index is due to be stored, or 0.
 	commitRecordTime time.Duration
 }
 
 func (c *unverifiedQuorumStarts) recordAppliedEntry(entry *raftpb.Entry) {
-	term, count := entry.GetTerm(), len(c.firstEntries)
-	if term >= c.appliedTerm+TermGap && (count == 0 || term > c.firstEntries[count-1].Term) {
-		c.firstEntries = append(c.firstEntries, &rpb.EntryPosition{Term: term, Index: entry.GetIndex()})
-		c.firstEntries = slices.Delete(c.firstEntries, 0, max(0, count+1-maxUnverifiedQuorumStartCount))
+	if entry.GetTerm() >= c.appliedTerm+TermGap {
+		c.firstEntries = appendStart(c.firstEntries, entry)
 	}
-	c.appliedTerm = term
+	if entry.GetTerm() > c.appliedTerm {
+		c.termStarts = appendStart(c.termStarts, entry)
+	}
+	c.appliedTerm = entry.GetTerm()
+}
+
+// appendStart ignores an entry that a replay repeats.
+func appendStart(starts []*rpb.EntryPosition, entry *raftpb.Entry) []*rpb.EntryPosition {
+	if len(starts) > 0 && entry.GetTerm() <= starts[len(starts)-1].Term {
+		return starts
+	}
+	starts = append(starts, &rpb.EntryPosition{Term: entry.GetTerm(), Index: entry.GetIndex()})
+	return slices.Delete(starts, 0, max(0, len(starts)-maxRecordedStartCount))
 }
 
 // takeDueCommitRecord reports whether to store the commit index, so that the last commits before an idle period count
@@ -89,7 +101,7 @@ func (g *Group) checkCommittedEntries(message *raftpb.Message) error {
 func listLeaderEntries(message *raftpb.Message) []*rpb.EntryPosition {
 	if message.GetType() == raftpb.MsgSnap {
 		checkpoint, _ := decodeCheckpoint(message.GetSnapshot().GetData()) // Group.restore reports the error.
-		return checkpoint.GetUnverifiedQuorumStarts()
+		return slices.Concat(checkpoint.GetUnverifiedQuorumStarts(), checkpoint.GetTermStarts())
 	}
 	positions := []*rpb.EntryPosition{{Term: message.GetLogTerm(), Index: message.GetIndex()}}
 	for _, entry := range message.GetEntries() {

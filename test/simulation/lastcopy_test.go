@@ -146,3 +146,22 @@ func TestCurrentDisksResumeAfterSnapshotsHaveStarted(t *testing.T) {
 		})
 	}
 }
+
+// The bucket reveals none of the snapshots, and they overwrite the commit before A returns to its current disk.
+func TestCurrentDiskKeepsCommitThatSnapshotsHaveOverwritten(t *testing.T) {
+	runScenario(t, useExclusions, func(s *scenario) {
+		s.flushAndSettle()
+		s.store.intercept = failPutsExceptTombstones
+		saved := snapshots{}.takeSnapshots(s.machines...)
+		value := s.commitUnrecordedMarker()
+		current := snapshots{}.takeSnapshots(s.a)
+		s.startFromSnapshots(saved, getRestartDelay)
+		s.store.intercept = nil
+		for range 10 {
+			s.commitToAllSessions()
+		}
+		s.requireFlush()
+		s.a.replaceDisk(current[s.a])
+		s.requireAbandonedCopies(value, 1)
+	})
+}

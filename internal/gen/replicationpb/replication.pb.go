@@ -721,7 +721,9 @@ type Checkpoint struct {
 	// The first committed entry after each recent start of an unverified quorum, in log order.
 	UnverifiedQuorumStarts []*EntryPosition `protobuf:"bytes,4,rep,name=unverified_quorum_starts,json=unverifiedQuorumStarts,proto3" json:"unverified_quorum_starts,omitempty"`
 	// The entries at which this group has split, in log order.
-	Splits        []*EntryPosition `protobuf:"bytes,5,rep,name=splits,proto3" json:"splits,omitempty"`
+	Splits []*EntryPosition `protobuf:"bytes,5,rep,name=splits,proto3" json:"splits,omitempty"`
+	// The first committed entry of each recent term, in log order.
+	TermStarts    []*EntryPosition `protobuf:"bytes,6,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,13 @@ func (x *Checkpoint) GetUnverifiedQuorumStarts() []*EntryPosition {
 func (x *Checkpoint) GetSplits() []*EntryPosition {
 	if x != nil {
 		return x.Splits
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetTermStarts() []*EntryPosition {
+	if x != nil {
+		return x.TermStarts
 	}
 	return nil
 }
@@ -1638,7 +1647,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x05OFFER\x10\x00\x12\x10\n" +
 	"\fOFFER_STORED\x10\x01\x12\x0f\n" +
 	"\vEND_REQUEST\x10\x02\x12\x14\n" +
-	"\x10END_CONFIRMATION\x10\x03\"\x9b\x02\n" +
+	"\x10END_CONFIRMATION\x10\x03\"\xdd\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
@@ -1647,7 +1656,9 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"membership\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12Y\n" +
 	"\x18unverified_quorum_starts\x18\x04 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x16unverifiedQuorumStarts\x127\n" +
-	"\x06splits\x18\x05 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x06splits\"9\n" +
+	"\x06splits\x18\x05 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x06splits\x12@\n" +
+	"\vterm_starts\x18\x06 \x03(\v2\x1f.qcommit.internal.EntryPositionR\n" +
+	"termStarts\"9\n" +
 	"\rEntryPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"C\n" +
@@ -1779,21 +1790,22 @@ var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	5,  // 6: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
 	10, // 7: qcommit.internal.Checkpoint.unverified_quorum_starts:type_name -> qcommit.internal.EntryPosition
 	10, // 8: qcommit.internal.Checkpoint.splits:type_name -> qcommit.internal.EntryPosition
-	11, // 9: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	5,  // 10: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	2,  // 11: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position
-	7,  // 12: qcommit.internal.ReplicaReport.exclusion:type_name -> qcommit.internal.ExclusionRecord
-	4,  // 13: qcommit.internal.ReplicaReport.pending_voters:type_name -> qcommit.internal.Member
-	2,  // 14: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	12, // 15: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	13, // 16: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	14, // 17: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	8,  // 18: qcommit.internal.Frame.exclusion_messages:type_name -> qcommit.internal.ExclusionMessage
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 9: qcommit.internal.Checkpoint.term_starts:type_name -> qcommit.internal.EntryPosition
+	11, // 10: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	5,  // 11: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	2,  // 12: qcommit.internal.ReplicaReport.observed_positions:type_name -> qcommit.internal.Position
+	7,  // 13: qcommit.internal.ReplicaReport.exclusion:type_name -> qcommit.internal.ExclusionRecord
+	4,  // 14: qcommit.internal.ReplicaReport.pending_voters:type_name -> qcommit.internal.Member
+	2,  // 15: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	12, // 16: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	13, // 17: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	14, // 18: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	8,  // 19: qcommit.internal.Frame.exclusion_messages:type_name -> qcommit.internal.ExclusionMessage
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
