@@ -27,7 +27,8 @@ func (n *Node) startPositionRecords() error {
 func (n *Node) checkServingReplica() error {
 	groups := n.host.Groups()
 	if len(groups) > 1 {
-		groups = slices.DeleteFunc(groups, func(group *replication.Group) bool { return group.ID() == controller.GroupID })
+		isController := func(group *replication.Group) bool { return group.ID() == controller.GroupID }
+		groups = slices.DeleteFunc(groups, isController)
 	}
 	if len(groups) > 0 && !slices.ContainsFunc(groups, (*replication.Group).MayServe) {
 		return errNoServingReplica

@@ -48,7 +48,7 @@ type follower struct {
 	reportedMembers []*rpb.Member
 	// unreportedVoterIDs is that field of the last report.
 	unreportedVoterIDs []uint64
-	// answeredAt is the time of the last heartbeat response.
+	// answeredAt is the time of the last heartbeat response, or report of a node that has yet to split.
 	answeredAt time.Duration
 	// needsAppend permits one append without entries.
 	needsAppend bool

@@ -10,7 +10,7 @@ import (
 
 // A history is a period in which Raft orders the log of a group. A recovery starts a new one from the survivor's log,
 // so it reuses the indexes of the entries that only other nodes hold. The high bits of each term identify the history:
-// they are the generation of its recovery, or 0. See journal/histories.md.
+// they are the generation of its recovery, or 0. See journal/last-copies.md.
 const historyShift = 32
 
 // GetHistoryID returns the history that term belongs to. That of a later recovery is higher.

@@ -121,7 +121,7 @@ func (r *reconfigurer) recordFollowerReport(p *peers.Peer, report *rpb.ReplicaRe
 			r.tryTransferToSuccessor(member)
 		}
 	} else if report.MaySplit {
-		f.missingSince = 0
+		f.missingSince, f.answeredAt = 0, r.host.Now()
 	} else {
 		f.missingSince, f.missingUntil = max(cmp.Or(f.missingSince, r.host.Now()), p.ContactStart), r.host.Now()
 	}

@@ -91,7 +91,8 @@ func (s *GroupSet) sendReport(p *peers.Peer, groupID, round uint64) {
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
 		report.ExcludedAtStartId = g.rejoinCheck.excludedAtStartID
-		report.PendingVoters, report.UnreportedVoterIds = g.promotions.listMembers(), g.rejoinCheck.listUnreportedVoters()
+		report.PendingVoters = g.promotions.listMembers()
+		report.UnreportedVoterIds = g.rejoinCheck.listUnreportedVoters()
 		report.IsSuspensionChecked = g.suspension.isChecked(diskState, g.knownMembership, s.host.NodeID())
 		report.Exclusion, report.IsLogVerified = g.excluder.syncedRecord, g.rejoinCheck.IsLogVerified()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()

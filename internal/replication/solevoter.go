@@ -81,7 +81,8 @@ func (v *soleVoter) readTombstone() {
 		return
 	}
 	v.isCallPending = true
-	v.options.Tombstones.ReadTombstone(v.getTombstoneID(len(v.metadata.AnnouncedVoterIds)), func(exists bool, err error) {
+	id := v.getTombstoneID(len(v.metadata.AnnouncedVoterIds))
+	v.options.Tombstones.ReadTombstone(id, func(exists bool, err error) {
 		v.host.Post(func() {
 			v.isCallPending, v.isDiskCurrent = false, err == nil && !exists
 			if err == nil && exists {

@@ -153,7 +153,10 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 			"reports of membership", ruleReportsOfMembership,
 			model{bounds: bounds{1, 2, 0, 0, 0}, move: moves[0]}, uncheckedSplit,
 		},
-		{"removal membership", ruleRemovalMembership, newDeletionModel(moves[0], bounds{1, 2, 0, 0, 0}), uncheckedSplit},
+		{
+			"removal membership", ruleRemovalMembership,
+			newDeletionModel(moves[0], bounds{1, 2, 0, 0, 0}), uncheckedSplit,
+		},
 		{"pending voters", rulePendingVoters, model{bounds: minimalBounds, move: moves[0]}, twoLeaders},
 		{
 			"own promotion", rulePendingOwnPromotion,

@@ -31,7 +31,8 @@ var problemKinds = []problemKind{
 		"Ask another node for the status. If it reaches the others, repair the called node's network. If their " +
 			"machines are down, start them with their disks; if those are permanently lost, run qcommit recover."},
 	{"log_behind_bucket", "Partitions whose disks are older than the bucket refuse commits and reads",
-		"Start the nodes with their current disks. If those are lost, run qcommit recover --from-bucket."},
+		"Stop all nodes that run on old disks, and then start them with their current ones. " +
+			"If those are lost, run qcommit recover --from-bucket."},
 	{"bucket_behind_log", "The bucket is an older copy, so partitions neither flush nor delete",
 		"Correct --store, or copy the missing objects into the bucket. Commits continue until the buffer is full."},
 	{"partition_unavailable", "Partitions without a leader refuse commits and reads", recoverAction},

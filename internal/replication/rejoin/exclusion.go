@@ -44,8 +44,8 @@ const (
 //
 // The caller writes GetRecord to the WAL whenever it changes, behind the term and the entries. Until that write is
 // synced, it sends no end request and no confirmation for the group, and writes no tombstone. Its reports have the
-// synced record, and the partner gets none while a new record is unsynced. The record survives a snapshot, and the child
-// of a split starts without one.
+// synced record, and the partner gets none while a new record is unsynced. The record survives a snapshot, and the
+// child of a split starts without one.
 type Exclusion[N Number] struct {
 	phase  exclusionPhase
 	record ExclusionRecord[N]
