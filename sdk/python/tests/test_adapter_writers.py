@@ -46,3 +46,10 @@ async def test_fenced_agent_session_changes_nothing(client, session_id):
         with pytest.raises(qcommit.WriterFencedError):
             await change
     assert await session.get_items() == [{"content": "kept"}]
+
+
+async def test_saver_deletes_a_thread_that_has_only_a_ttl(client, session_id):
+    await client.commit(f"langgraph/{session_id}/log", ttl=3600)
+    await QCommitSaver(client).adelete_thread(session_id)
+    with pytest.raises(qcommit.NotFoundError):
+        await client.stat(f"langgraph/{session_id}/log")

@@ -73,14 +73,26 @@ def test_completes_a_partial_copy_that_was_listed(savers, resume_index):
     assert read_thread(target) == read_thread(source)
 
 
-def test_repeats_a_deleted_partial_copy_only_oldest_first(savers):
-    """A `put` without its parent looks like a late write to the deleted thread."""
-    source, target = savers
-    store_steps(source, CONFIG, range(4))
-    entries = list(source.list(CONFIG))
-    copy_entries(target, entries[:2])
-    target.delete_thread("thread")
+def test_refuses_a_new_child_of_a_deleted_checkpoint(savers):
+    """It has all its values, as a copy does, but may be a late write to the deleted thread."""
+    _, saver = savers
+    config = store_steps(saver, CONFIG, range(2))
+    saver.delete_thread("thread")
     with pytest.raises(qcommit.HistoryChangedError, match="the thread was deleted"):
-        copy_entries(target, entries)
-    copy_entries(target, reversed(entries))
+        store_steps(saver, config, [2])
+    assert saver.get_tuple(CONFIG) is None
+
+
+@for_each_order
+@pytest.mark.parametrize("is_interrupted_copy", [False, True])
+def test_copies_to_a_deleted_thread(savers, is_interrupted_copy, order_entries):
+    source, target = savers
+    store_steps(source, CONFIG, range(5))
+    entries = list(source.list(CONFIG))
+    if is_interrupted_copy:
+        copy_entries(target, entries[:3])
+    else:
+        store_steps(target, CONFIG, range(2))
+    target.delete_thread("thread")
+    copy_entries(target, order_entries(entries))
     assert read_thread(target) == read_thread(source)

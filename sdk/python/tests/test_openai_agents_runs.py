@@ -213,11 +213,13 @@ def create_write(adapter_name, client, session_id):
 
 @pytest.mark.parametrize("adapter_name", ["agents", "langgraph"])
 def test_end_of_asyncio_run_waits_for_a_started_write(endpoints, session_id, adapter_name):
-    commit_start, cancellation = threading.Event(), threading.Event()
+    commit_start, cancellation, delay_end = threading.Event(), threading.Event(), threading.Event()
 
     async def delay_commit():
         commit_start.set()
         await asyncio.to_thread(cancellation.wait)
+        await asyncio.sleep(0.2)
+        delay_end.set()
 
     async def observe_cancellation():
         try:
@@ -237,6 +239,7 @@ def test_end_of_asyncio_run_waits_for_a_started_write(endpoints, session_id, ada
     stored_id, write, _ = create_write(adapter_name, client, session_id)
     asyncio.run(start_write())
     assert tasks[0].cancelled()
+    assert delay_end.is_set()
     assert asyncio.run(read_version()) > 0
 
 

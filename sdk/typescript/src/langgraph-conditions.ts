@@ -1,7 +1,7 @@
 // The records that a new checkpoint needs. They are checked within the compare-and-swap that stores it.
 import type { CheckpointMetadata } from "@langchain/langgraph-checkpoint";
 import { findTruncatedChannel, getDeltaChannels, getWrittenChannels } from "./langgraph-deltas.js";
-import type { Dependency } from "./langgraph-guard.js";
+import type { Dependency, ThreadGuard } from "./langgraph-guard.js";
 import type { ThreadLog } from "./langgraph-log.js";
 import { comparePositions, createPosition, type Position, type PositionedCheckpoint } from "./langgraph-order.js";
 import { getEnclosingIds, type ThreadReader } from "./langgraph-reader.js";
@@ -52,7 +52,14 @@ export function hasInheritedValues(log: ThreadLog, { namespace, inheritedVersion
   return inheritedVersions.every((entry) => log.getValue(namespace, ...entry)?.value);
 }
 
-export function getDependencies(log: ThreadLog, child: NewCheckpoint): Dependency[] {
+export function getDependencies(log: ThreadLog, guard: ThreadGuard, child: NewCheckpoint): Dependency[] {
+  const { namespace, parentId, checkpoint } = child;
+  if (canPrecedeParent(child) && !child.updatesStoredState) {
+    // Unlike a late write to a deleted thread, a repeated copy stores a checkpoint that was lost or already has a child.
+    const key = { namespace, checkpointId: checkpoint.id };
+    if (parentId === undefined || guard.isLost(key) || log.isReferenced(key)) return [];
+    return [{ namespace, checkpointId: parentId, isOptional: true }];
+  }
   const rootId = getEnclosingIds(child.metadata)[""];
   const needsRoot = child.namespace !== "" && rootId !== undefined;
   return [...(needsRoot ? [{ namespace: "", checkpointId: rootId }] : []), ...getParentDependencies(log, child)];

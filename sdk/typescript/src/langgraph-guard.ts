@@ -2,7 +2,7 @@
 //
 // Each record depends on checkpoints: pending writes on their own, and a checkpoint on its parent and, in a subgraph,
 // on that of the root graph. A missing dependency alone does not prove a loss, because other records can overtake a
-// checkpoint. So once a thread has lost a checkpoint, a record waits for its dependencies.
+// checkpoint. So once a thread has lost a checkpoint, a record waits for its dependencies, unless it may be a copy.
 import type { CheckpointKey, ThreadLog } from "./langgraph-log.js";
 
 /** Bounds `#lostIds`. A record that depends on an ID beyond this count is refused after its wait instead of at once. */
@@ -11,6 +11,8 @@ const maxLostIdCount = 100;
 export interface Dependency extends CheckpointKey {
   /** The record builds on the checkpoint's values, so it waits even if this saver has seen no loss. */
   isRequired?: boolean;
+  /** The record may be a copy, which can precede the checkpoint. It is refused only if that is known to be lost. */
+  isOptional?: boolean;
 }
 
 /** What one saver has seen of one thread. It is small, and outlives the thread's entry in the session cache. */
@@ -35,8 +37,8 @@ export class ThreadGuard {
 
   /** Returns the `dependencies` that must be stored before their record. */
   findMissingDependencies(log: ThreadLog, dependencies: Dependency[]): Dependency[] {
-    this.observeLog(log);
     const hasSeenLoss = this.#lostIds.size > 0;
-    return dependencies.filter((dependency) => !log.isKnown(dependency) && (hasSeenLoss || dependency.isRequired));
+    const isChecked = (entry: Dependency) => (entry.isOptional ? this.isLost(entry) : hasSeenLoss || entry.isRequired);
+    return dependencies.filter((dependency) => !log.isKnown(dependency) && isChecked(dependency));
   }
 }

@@ -63,8 +63,10 @@ export class RunOrder {
     const latest = log.latestCheckpoints.get(key.namespace);
     if (!latest || [parentId, key.checkpointId].includes(latest.checkpointId)) return fields;
     if (!this.startPosition || comparePositions(log.getPosition(latest), this.startPosition) <= 0) return fields;
-    if (!isAborted && latest.clockId !== clockId) fields.concurrentId = latest.checkpointId;
-    else if (isAborted || latest.checkpointId > key.checkpointId) fields.successorId = latest.checkpointId;
+    if (latest.clockId !== clockId) fields.concurrentId = latest.checkpointId;
+    // A reader replaces the guess for an aborted run by its comparison, unless the commit times define no order.
+    const precedesLatest = latest.clockId === clockId ? latest.checkpointId > key.checkpointId : isAborted;
+    if (precedesLatest) fields.successorId = latest.checkpointId;
     return fields;
   }
 }

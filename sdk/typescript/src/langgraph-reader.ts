@@ -125,7 +125,7 @@ export class ThreadReader {
       if (!value) return undefined;
       values.push([channel, await this.loadValue(value)]);
     }
-    checkpoint.channel_values = Object.fromEntries(values);
+    checkpoint.channel_values = { ...checkpoint.channel_values, ...Object.fromEntries(values) };
     if (checkpoint.v < 4 && parentId !== undefined) {
       await this.#migratePendingSends(checkpoint, this.log.getWrites(namespace, parentId));
     }

@@ -20,7 +20,7 @@ export interface ThreadWrite {
   /** The checkpoint that the record stores or belongs to. */
   checkpointId: string;
   run: GraphRun | undefined;
-  getDependencies(log: ThreadLog): Dependency[];
+  getDependencies(log: ThreadLog, guard: ThreadGuard): Dependency[];
   /** Describes what else the record needs and `log` lacks, if anything. */
   findMissingHistory?(log: ThreadLog): Promise<string | undefined>;
   encodeRecord(encoder: ChunkEncoder, log: ThreadLog): ThreadRecord | undefined;
@@ -117,7 +117,8 @@ export class ThreadStore {
 async function findRefusal(log: ThreadLog, write: ThreadWrite, guard: ThreadGuard): Promise<Refusal | undefined> {
   const { run } = write;
   if (run?.refusalReason !== undefined) return { reason: run.refusalReason };
-  const missing = guard.findMissingDependencies(log, write.getDependencies(log));
+  guard.observeLog(log);
+  const missing = guard.findMissingDependencies(log, write.getDependencies(log, guard));
   // A run stores its checkpoints in order, so it does not wait for a parent.
   const key = run
     ? (run.findLostCheckpoint(log) ?? missing.find(({ isRequired }) => isRequired))

@@ -177,7 +177,14 @@ export class QcommitSaver extends BaseCheckpointSaver {
       .filter(([channel]) => Object.hasOwn(newVersions, channel))
       .map(async ([channel, version]) => ({ channel, version, value: await this.#serialize(channelValues[channel]) }));
     const emptyVersions = findEmptyVersions(newVersions, Object.keys(channelValues));
-    const storedCheckpoint: PositionedCheckpoint = { ...checkpoint, channel_values: {} };
+    // A field's default has no version until a node writes it, so it stays in the checkpoint.
+    const unversionedValues = Object.entries(channelValues).filter(
+      ([channel]) => !Object.hasOwn(checkpoint.channel_versions, channel) && !Object.hasOwn(newVersions, channel),
+    );
+    const storedCheckpoint: PositionedCheckpoint = {
+      ...checkpoint,
+      channel_values: Object.fromEntries(unversionedValues),
+    };
     delete storedCheckpoint.qcommit_follows;
     const [serializedCheckpoint, serializedMetadata, values] = await Promise.all([
       this.#serialize(storedCheckpoint),
@@ -213,7 +220,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const storedLog = await this.#threads.appendRecord(threadId, {
       checkpointId,
       run,
-      getDependencies: (log) => getDependencies(log, child),
+      getDependencies: (log, guard) => getDependencies(log, guard, child),
       findMissingHistory: (log) => findMissingHistory(new ThreadReader(log, this.serde), child, run),
       encodeRecord,
     });

@@ -170,3 +170,13 @@ test("a late parent with a greater ID has formatVersion 3", async () => {
   await storeCheckpoints(saver, "12 2");
   expect(await readFields("formatVersion")).toEqual([2, 3]);
 });
+
+test.each(["draft", "interrupted copy"])("copies newest first to the ID of a deleted %s", async (deletedContent) => {
+  const [source, target] = [createThread(100), createThread(100)];
+  for (const text of ["first", "second"]) await source.runTurn(text);
+  const tuples = await source.listTuples();
+  await (deletedContent === "draft" ? target.runTurn("draft") : copyTuples(target.saver, tuples.slice(0, 3)));
+  await target.saver.deleteThread("thread");
+  await copyTuples(target.saver, tuples);
+  expect(await target.readHistory()).toEqual(await source.readHistory());
+});

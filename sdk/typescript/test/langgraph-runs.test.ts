@@ -3,6 +3,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { Annotation, Command, DeltaChannel, interrupt, START, StateGraph } from "@langchain/langgraph";
+import { emptyCheckpoint, uuid6 } from "@langchain/langgraph-checkpoint";
 import { expect, test, vi } from "vitest";
 import { HistoryChangedError } from "../src/index.js";
 import { QcommitSaver } from "../src/langgraph.js";
@@ -241,3 +242,41 @@ test.each([
     expect(await readState()).toMatchObject(expectedState);
   },
 );
+
+test.each([false, true])("keeps a stopped run's later checkpoint, with another process %s", async (isOtherProcess) => {
+  const { config, saver } = createThread();
+  const otherClient = await cluster.connect();
+  const commit = otherClient.commit.bind(otherClient);
+  // The earlier run's checkpoint is an hour old, so that no transit time decides the order.
+  const foreignFields = isOtherProcess ? { clockId: "other", age: 3_600_000 } : {};
+  otherClient.commit = (sessionId, messages, options) => {
+    const records = messages.map((message) => JSON.stringify({ ...JSON.parse(String(message)), ...foreignFields }));
+    return commit(sessionId, records, options);
+  };
+  const earlierCheckpoint = { ...emptyCheckpoint(), id: uuid6(-1) };
+  const [controller, runOutsideNode] = [new AbortController(), AsyncLocalStorage.snapshot()];
+  const stopRun = async () => {
+    const metadata = { source: "loop", step: 0, parents: {} } as const;
+    await runOutsideNode(() => new QcommitSaver(otherClient).put(config, earlierCheckpoint, metadata, {}));
+    controller.abort();
+  };
+  const graph = createGraph(saver, undefined, stopRun);
+  const options = { ...config, durability: "exit" as const, signal: controller.signal };
+  await expect(graph.invoke({ texts: ["stopped"] }, options)).rejects.toThrow();
+  const readValues = async (): Promise<unknown> => (await graph.getState(config)).values;
+  await expect.poll(readValues, { timeout: 30_000 }).toEqual({ texts: ["stopped"] });
+});
+
+test("keeps the generated default of a field that no node has written", async () => {
+  const { threadId, config, saver, otherSaver } = createThread();
+  const orderId = Annotation<string>({ reducer: (_, update) => update, default: randomUUID });
+  const builder = new StateGraph(Annotation.Root({ orderId, paidId: Annotation<string> }))
+    .addNode("pay", ({ orderId }) => (interrupt(orderId), { paidId: orderId }))
+    .addEdge(START, "pay");
+  const graph = builder.compile({ checkpointer: saver });
+  await graph.invoke({}, config);
+  const approvedId: unknown = (await graph.getState(config)).tasks[0]?.interrupts[0]?.value;
+  await saver.prune([threadId]);
+  const result = await builder.compile({ checkpointer: otherSaver }).invoke(new Command({ resume: true }), config);
+  expect(result).toEqual({ orderId: approvedId, paidId: approvedId });
+});

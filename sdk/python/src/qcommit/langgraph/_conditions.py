@@ -71,12 +71,16 @@ class NewCheckpoint:
 
     def get_dependencies(self, log: ThreadLog, guard: ThreadGuard) -> list[Dependency]:
         source = self.metadata.get("source")
+        if self._can_precede_parent(guard):
+            # Unlike a late write to a deleted thread, a repeated copy stores a checkpoint that was lost or has a child.
+            key = self.namespace, self.checkpoint_id
+            if self.parent_id is None or guard.is_lost(Dependency(*key)) or log.is_referenced(*key):
+                return []
+            return [Dependency(self.namespace, self.parent_id, is_optional=True)]
         root_id = get_enclosing_ids(self.metadata).get("")
         dependencies = [Dependency("", root_id)] if self.namespace and root_id is not None else []
         if self.parent_id is None:
             return dependencies
-        if self._can_precede_parent(guard):
-            return [*dependencies, Dependency(self.namespace, self.parent_id)]
         # A copy has the values and the parent of its original, whose parent `prunedIds` may no longer list.
         is_copy = source == "fork" and self.inherited_channels and self.has_inherited_values(log)
         if is_copy and log.is_referenced(self.namespace, self.parent_id):

@@ -2,7 +2,7 @@
 
 Each record depends on checkpoints: pending writes on their own, and a checkpoint on its parent and, in a subgraph,
 on that of the root graph. A missing dependency alone does not prove a loss, because other records can overtake a
-checkpoint. So once a thread has lost a checkpoint, a record waits for its dependencies.
+checkpoint. So once a thread has lost a checkpoint, a record waits for its dependencies, unless it may be a copy.
 """
 
 from typing import NamedTuple
@@ -20,6 +20,8 @@ class Dependency(NamedTuple):
     checkpoint_id: str
     # The record builds on the checkpoint's values, so it waits even if this saver has seen no loss.
     is_required: bool = False
+    # The record may be a copy, which can precede the checkpoint. It is refused only if that is known to be lost.
+    is_optional: bool = False
 
 
 class ThreadGuard:
@@ -57,6 +59,9 @@ class ThreadGuard:
 
     def find_missing_dependencies(self, log: ThreadLog, dependencies: list[Dependency]) -> list[Dependency]:
         """Return the `dependencies` that must be stored before their record."""
-        self.observe_log(log)
-        checked = [dependency for dependency in dependencies if self._lost_ids or dependency.is_required]
+        checked = [
+            entry
+            for entry in dependencies
+            if (self.is_lost(entry) if entry.is_optional else self._lost_ids or entry.is_required)
+        ]
         return [entry for entry in checked if not log.is_known(entry.namespace, entry.checkpoint_id)]

@@ -117,6 +117,10 @@ class ThreadSession:
             if metadata.startswith(METADATA_START) or (stat is None and isinstance(error, UnavailableError)):
                 raise
             records = []
+        else:
+            # Only a commit without messages, such as that of a TTL, has created the session.
+            if not records:
+                return
         for record in records:
             self._owner.check_record(record)
         if not any("owner" in record for record in records):

@@ -121,6 +121,7 @@ def _find_refusal(log: ThreadLog, write: ThreadWrite, guard: ThreadGuard) -> _Re
     run = write.run
     if run and run.refusal_reason:
         return _Refusal(run.refusal_reason)
+    guard.observe_log(log)
     missing = guard.find_missing_dependencies(log, write.get_dependencies(log, guard))
     if run:
         # A run stores its checkpoints in order, so it does not wait for a parent.
