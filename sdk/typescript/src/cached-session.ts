@@ -58,6 +58,8 @@ export abstract class CachedSession<State extends SessionState, Change> {
   #queuedBatch: { changes: Change[]; completion: Promise<void> } | undefined;
   /** The last operation that this object has queued. */
   #queueTail: object | undefined;
+  /** It stays true if workerd ends a request during its operation, which can leave the state half updated. */
+  #isOperationRunning = false;
 
   constructor(
     protected readonly fence: WriterFence,
@@ -80,8 +82,15 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   /** Returns a state with every acknowledged write, and the client's earlier calls. Later appends modify it. */
   readState(): Promise<State> {
-    if (this.#queuedRead && this.#queuedRead.tail === getQueueTail(this.client, this.sessionId))
-      return this.#queuedRead.result;
+    const queuedRead = this.#queuedRead;
+    if (queuedRead && queuedRead.tail === getQueueTail(this.client, this.sessionId)) {
+      return queuedRead.result.catch((error: unknown) => {
+        // It fails without a start only if workerd has ended its request.
+        if (this.#queuedRead !== queuedRead) throw error;
+        this.#queuedRead = undefined;
+        return this.readState();
+      });
+    }
     const result = this.runInOrder(async () => {
       this.#queuedRead = undefined;
       await retryOnConflict(() => this.refreshState());
@@ -96,17 +105,33 @@ export abstract class CachedSession<State extends SessionState, Change> {
     this.#closeOvertakenBatch();
     if (!this.#queuedBatch) {
       const changes: Change[] = [];
-      const completion = this.runWrite(async () => {
+      const appendBatch = async () => {
         closeBatch();
         await this.#appendRecords(await this.encodeChanges(changes));
-      }, this.prepareAppendRetry?.bind(this));
+      };
+      const completion = this.runInOrder(async () => {
+        try {
+          await this.#retryWrite(appendBatch, this.prepareAppendRetry?.bind(this));
+        } catch (error) {
+          closeBatch();
+          this.handleAppendFailure?.(changes, error);
+          throw error;
+        }
+        this.handleAppendSuccess?.(changes);
+      });
       const closeBatch = () => {
         if (this.#queuedBatch?.changes === changes) this.#queuedBatch = undefined;
       };
-      this.#queuedBatch = { changes, completion: completion.finally(closeBatch) };
+      this.#queuedBatch = { changes, completion };
     }
-    this.#queuedBatch.changes.push(change);
-    return this.#queuedBatch.completion;
+    const batch = this.#queuedBatch;
+    batch.changes.push(change);
+    return batch.completion.catch((error: unknown) => {
+      // As in readState.
+      if (this.#queuedBatch !== batch) throw error;
+      this.#queuedBatch = undefined;
+      return this.appendChange(change);
+    });
   }
 
   /** Only the creation of a session is a compare-and-swap, so that an active writer cannot starve its successor. */
@@ -135,22 +160,15 @@ export abstract class CachedSession<State extends SessionState, Change> {
   }
 
   /** Runs `operation` after the earlier ones, and repeats it on a refreshed state after a conflict. */
-  protected runWrite(
-    operation: () => Promise<void>,
-    prepareRetry?: (conflictCount: number) => Promise<void>,
-  ): Promise<void> {
-    let attemptCount = 0;
-    return this.runInOrder(() =>
-      retryOnConflict(async () => {
-        if (attemptCount > 0) await prepareRetry?.(attemptCount);
-        if (attemptCount++ > 0 || this.#rewriteVersion === undefined) await this.refreshState();
-        await this.prepareWrite?.();
-        await operation();
-      }),
-    );
+  protected runWrite(operation: () => Promise<void>): Promise<void> {
+    return this.runInOrder(() => this.#retryWrite(operation));
   }
 
   protected prepareAppendRetry?(conflictCount: number): Promise<void>;
+
+  /** One of these two runs after each batch of `appendChange`, before the next operation starts. */
+  protected handleAppendSuccess?(changes: Change[]): void;
+  protected handleAppendFailure?(changes: Change[], error: unknown): void;
 
   /** Returns the metadata for a new session. */
   protected createMetadata?(): string;
@@ -224,6 +242,16 @@ export abstract class CachedSession<State extends SessionState, Change> {
     this.resetState();
   }
 
+  #retryWrite(operation: () => Promise<void>, prepareRetry?: (conflictCount: number) => Promise<void>): Promise<void> {
+    let attemptCount = 0;
+    return retryOnConflict(async () => {
+      if (attemptCount > 0) await prepareRetry?.(attemptCount);
+      if (attemptCount++ > 0 || this.#rewriteVersion === undefined) await this.refreshState();
+      await this.prepareWrite?.();
+      await operation();
+    });
+  }
+
   /** Other objects share the queue, and a change must not overtake their operations by joining an earlier batch. */
   #closeOvertakenBatch(): void {
     if (this.#queueTail !== getQueueTail(this.client, this.sessionId)) this.#queuedBatch = undefined;
@@ -232,7 +260,16 @@ export abstract class CachedSession<State extends SessionState, Change> {
   /** Never starts `operation` synchronously. */
   #enqueueOperation<Result>(operation: () => Promise<Result>): Promise<Result> {
     this.#closeOvertakenBatch();
-    const result = runExclusive(this.client, this.sessionId, () => Promise.resolve().then(operation));
+    const result = runExclusive(this.client, this.sessionId, async () => {
+      await Promise.resolve();
+      if (this.#isOperationRunning) this.resetState();
+      this.#isOperationRunning = true;
+      try {
+        return await operation();
+      } finally {
+        this.#isOperationRunning = false;
+      }
+    });
     this.#queueTail = getQueueTail(this.client, this.sessionId);
     return result;
   }

@@ -37,13 +37,14 @@ export class QcommitSessionStore implements SessionStore {
   readonly #fence: WriterFence;
   readonly #prefix: string;
   readonly #sessions: SessionCache<TranscriptSession>;
+  readonly #backlogUsage = { length: 0 };
 
   constructor(client: QcommitClient, options: QcommitSessionStoreOptions = {}) {
     validateClient(client);
     validateOptions(options, adapterSchema);
     this.#fence = new WriterFence(client);
     this.#prefix = options.prefix ?? "claude/";
-    this.#sessions = new SessionCache((sessionId) => new TranscriptSession(this.#fence, sessionId), options.cacheSize);
+    this.#sessions = new SessionCache((sessionId) => this.#createSession(sessionId), options.cacheSize);
   }
 
   /**
@@ -54,23 +55,38 @@ export class QcommitSessionStore implements SessionStore {
     return this.#sessions.useSession(this.#getSessionId(key), (session) => session.acquireWriter());
   }
 
-  /** An entry whose `uuid` is already in the transcript replaces that entry at its index. */
+  /**
+   * An entry whose `uuid` is already in the transcript replaces that entry at its index. In an outage it throws
+   * `OutcomeUnknownError`, and repeats the append in the background until the client is closed.
+   */
   async append(key: SessionKey, entries: SessionStoreEntry[]): Promise<void> {
     const sessionId = this.#getSessionId(key);
     validateArray("entries", entries);
     const lines = Array.from(entries, (entry, index) => encodeEntry(`entries[${index}]`, entry));
     if (lines.length === 0) return;
-    await this.#sessions.useSession(sessionId, (session) => session.appendEntries({ ...key }, lines));
+    await this.#sessions.useSession(sessionId, async (session) => {
+      try {
+        await session.appendEntries({ ...key }, lines);
+      } catch (error) {
+        // A session in use survives its eviction.
+        void this.#sessions.useSession(sessionId, () => session.retryBacklog());
+        throw error;
+      }
+    });
   }
 
   async load(key: SessionKey): Promise<SessionStoreEntry[] | null> {
-    const { bySubpath } = await this.#sessions.useSession(this.#getSessionId(key), (session) => session.readState());
+    const { bySubpath } = await this.#sessions.useSession(this.#getSessionId(key), (session) =>
+      session.readTranscripts(),
+    );
     const transcript = bySubpath.get(key.subpath);
     return transcript ? Array.from(transcript.values(), parseEntry) : null;
   }
 
   async listSubkeys(key: Omit<SessionKey, "subpath">): Promise<string[]> {
-    const { bySubpath } = await this.#sessions.useSession(this.#getSessionId(key), (session) => session.readState());
+    const { bySubpath } = await this.#sessions.useSession(this.#getSessionId(key), (session) =>
+      session.readTranscripts(),
+    );
     return [...bySubpath.keys()].filter((subpath) => subpath !== undefined);
   }
 
@@ -86,8 +102,9 @@ export class QcommitSessionStore implements SessionStore {
     do {
       const page = await this.#fence.client.list({ prefix, cursor, limit: listPageSize });
       const reads = page.sessions.map(async ({ sessionId, updateTime }) => {
-        const data = await new TranscriptSession(this.#fence, sessionId).readSummaryData();
-        return data ? [{ sessionId: unescape(sessionId.slice(prefix.length)), mtime: updateTime.getTime(), data }] : [];
+        // A commit without records, such as that of a TTL or an acquisition, advances only updateTime.
+        const { data, commitTime = updateTime } = await this.#createSession(sessionId).readSummary();
+        return data ? [{ sessionId: unescape(sessionId.slice(prefix.length)), mtime: commitTime.getTime(), data }] : [];
       });
       summaries.push(...(await Promise.all(reads)).flat());
       cursor = page.cursor;
@@ -100,6 +117,10 @@ export class QcommitSessionStore implements SessionStore {
     await this.#sessions.useSession(this.#getSessionId(key), (session) =>
       key.subpath === undefined ? session.deleteSession() : session.deleteSubpath(key.subpath),
     );
+  }
+
+  #createSession(sessionId: string): TranscriptSession {
+    return new TranscriptSession(this.#fence, sessionId, this.#backlogUsage);
   }
 
   #getProjectPrefix(name: string, projectKey: string): string {

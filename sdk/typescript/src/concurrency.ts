@@ -25,8 +25,15 @@ export async function waitBeforeRetry(attemptCount: number): Promise<void> {
   if (attemptCount > 1) await sleep(Math.random() * Math.min(2 ** attemptCount, maxRetryDelayMs));
 }
 
-/** The completion of the last operation, by client and session ID. */
-const queueTails = new WeakMap<object, Map<string, Promise<unknown>>>();
+interface QueueEntry {
+  /** It rejects only in workerd, if the request that has queued the operation ends first. */
+  completion: Promise<unknown>;
+  /** Undefined once the operation has started. */
+  previous: QueueEntry | undefined;
+}
+
+/** The last operation, by client and session ID. */
+const queueTails = new WeakMap<object, Map<string, QueueEntry>>();
 
 /** Returns an identity of the last operation that `runExclusive` has queued, until that has settled. */
 export function getQueueTail(client: object, sessionId: string): object | undefined {
@@ -42,11 +49,18 @@ export function runExclusive<Result>(
   sessionId: string,
   operation: () => Promise<Result>,
 ): Promise<Result> {
-  const tails = queueTails.get(client) ?? new Map<string, Promise<unknown>>();
+  const tails = queueTails.get(client) ?? new Map<string, QueueEntry>();
   queueTails.set(client, tails);
-  const result = tails.get(sessionId)?.then(operation) ?? operation();
+  const previous = tails.get(sessionId);
+  const startOperation = () => {
+    tail.previous = undefined;
+    return operation();
+  };
+  const startAfter = (entry: QueueEntry | undefined): Promise<Result> =>
+    entry?.completion.then(startOperation, () => startAfter(entry.previous)) ?? startOperation();
+  const result = previous ? startAfter(previous) : operation();
   const releaseTail = () => tails.get(sessionId) === tail && tails.delete(sessionId);
-  const tail: Promise<unknown> = result.then(releaseTail, releaseTail);
+  const tail: QueueEntry = { completion: result.then(releaseTail, releaseTail), previous };
   tails.set(sessionId, tail);
   return result;
 }

@@ -172,3 +172,14 @@ test.each<[string, (store: QcommitSessionStore) => Promise<unknown>]>([
 ])("refuses an argument: %s", async (message, call) => {
   await expect(call(createStore())).rejects.toThrow(message);
 });
+
+test("advances mtime only with a transcript", async () => {
+  const [store, key] = [createStore(), createKey()];
+  await store.append(key, [{ type: "user" }]);
+  const [sessionId, listing] = [`claude/${key.projectKey}/session`, await store.listSessions(key.projectKey)];
+  const setTtl = async () => (await cluster.client.commit(sessionId, [], { ttlMs: 3_600_000 })).commitTime.getTime();
+  await expect.poll(setTtl, { timeout: 30_000 }).toBeGreaterThan(listing[0]?.mtime ?? Infinity);
+  expect(await store.listSessions(key.projectKey)).toEqual(listing);
+  await cluster.client.commit(sessionId, ['{"formatVersion":2,"kind":"begin"}']);
+  expect(await store.listSessions(key.projectKey)).toEqual(listing);
+});

@@ -78,6 +78,21 @@ describe("in workerd", () => {
     expect(stored.filter((message) => message !== "late")).toHaveLength(31);
   });
 
+  test.each(["append", "load"])(
+    "adapters share a client, also after a request has ended before its %s",
+    async (last) => {
+      const sendRequest = await startWorker("shared-adapter-worker.js", "nodejs_compat");
+      const appendMessage = (message: string) => async () => {
+        const expected = expect.arrayContaining([message]) as unknown;
+        expect(await sendRequest({ sessionId: last, message })).toEqual([expected, expected]);
+      };
+      await vi.waitFor(appendMessage("first"), { timeout: 25_000 });
+      await sendRequest({ sessionId: last, message: "abandoned", abandonedCall: last });
+      // The client holds the next write until the timeout of the abandoned one.
+      await vi.waitFor(appendMessage("second"), { timeout: 25_000 });
+    },
+  );
+
   test("each adapter continues its history", async () => {
     const sendRequest = await startWorker("adapter-worker.js", "nodejs_compat");
     await sendRequest({ message: "first" });
