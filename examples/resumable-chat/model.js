@@ -1,7 +1,7 @@
 import { simulateReadableStream } from "ai";
 import { MockLanguageModelV3 } from "ai/test";
 
-/** Counts to the number in the prompt. Like a real model, it continues a reply that the last message has begun. */
+/** Counts to the number in the prompt. It continues a reply that the second message has begun. */
 export const model = new MockLanguageModelV3({
   async doStream({ prompt }) {
     const [question, reply = ""] = prompt.map(({ content }) => content[0].text);
