@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/qcommit/qcommit/internal/frontend/sockets"
 	"github.com/qcommit/qcommit/internal/platform/bulk"
 	"github.com/qcommit/qcommit/internal/security"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 func (s *Server) newOperationHandler(decodeJSON requestDecoder) httpHandler {
@@ -193,5 +195,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 }
 
 func newBodyError(size int, err error) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request body has stalled after %d bytes", size)
+	}
 	return backend.NewInvalidArgumentError("the request body is incomplete after %d bytes: %v", size, err)
 }

@@ -1,6 +1,6 @@
 // The IDs of one millisecond share their time and their random part.
 let prefix = "";
-let prefixTime = 0;
+let prefixTime: number | undefined;
 let sequence = 0;
 
 /**

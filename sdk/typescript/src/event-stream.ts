@@ -24,7 +24,7 @@ export class EventStream {
 
   /** `startTimeoutMs` bounds the wait for the first byte, which a node sends at once. */
   constructor(
-    private readonly endpoint: HttpEndpoint,
+    readonly endpoint: HttpEndpoint,
     parameters: Record<string, string | boolean | undefined>,
     private readonly startTimeoutMs: number,
   ) {
@@ -34,7 +34,15 @@ export class EventStream {
   }
 
   get isOpen(): boolean {
-    return this.#readChunk !== undefined && !this.#controller.signal.aborted;
+    return this.#readChunk !== undefined && !this.isClosed;
+  }
+
+  get hasInput(): boolean {
+    return this.#hasInput;
+  }
+
+  get isClosed(): boolean {
+    return this.#controller.signal.aborted;
   }
 
   /** Returns the next encoded page, or else the reason why the stream has ended. */

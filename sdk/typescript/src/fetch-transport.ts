@@ -1,6 +1,6 @@
 // Follows "Over fetch" in docs/sdk-rules.md. Each call is one async function with timers of its own, so the requests
 // of an edge runtime can share a client although each can use only its own timers and sockets.
-import { AttemptSlots } from "./attempt-slots.js";
+import { AttemptSlotPools, type AttemptSlots } from "./attempt-slots.js";
 import { Call, closedReason, defaultTimeoutMs, minAttemptDurationMs, roundDuration } from "./call.js";
 import { ClusterBinding } from "./cluster-binding.js";
 import { createCursorFormatter } from "./cursor.js";
@@ -8,11 +8,12 @@ import { decodeResult } from "./decoding.js";
 import { encodeOperation } from "./encoding.js";
 import { UnavailableError } from "./errors.js";
 import { EventStream } from "./event-stream.js";
-import { HttpEndpoint } from "./http-endpoint.js";
+import { HttpEndpoint, type HttpRequest } from "./http-endpoint.js";
 import { InFlightLimit } from "./in-flight-limit.js";
 import { Interruption } from "./interruption.js";
 import type { CallOptions, Subscription, Transport } from "./transport.js";
 import type { ClientOptions, ListOptions, Page, RequestOptions, SessionList } from "./types.js";
+import { minUploadBytesPerMs, waitForUploadTimeout } from "./upload-monitor.js";
 import {
   convertFailure,
   createFailure,
@@ -29,8 +30,6 @@ const hedgeDelayMs = 100;
 // A first attempt gets a quarter of its call's timeout, within these bounds.
 const minAttemptTimeoutMs = 400;
 const maxAttemptTimeoutMs = 2000;
-/** `fetch` reports no progress of an upload, so an attempt gets the time of one at this rate. */
-const minUploadBytesPerMs = 128;
 
 /** An event stream that nobody reads for this long is closed, so that an abandoned watch lets the process exit. */
 const idleStreamTimeoutMs = 2000;
@@ -39,6 +38,13 @@ const idleStreamTimeoutMs = 2000;
 interface LastWrite {
   completion: Promise<unknown>;
   deadline: number;
+}
+
+/** What an attempt may use. `isSlow` is set once an attempt of its call has taken over half of its time. */
+interface AttemptLimits {
+  timeoutMs: number;
+  isSlow: boolean;
+  slots: AttemptSlots;
 }
 
 /** The first page of a watch of a prefix comes with the stream of the others. */
@@ -52,7 +58,7 @@ export class FetchTransport implements Transport {
   readonly #endpoints: HttpEndpoint[];
   #endpointIndex: number;
   readonly #limit: InFlightLimit;
-  readonly #slots = new AttemptSlots();
+  readonly #slotPools = new AttemptSlotPools();
   readonly #calls = new Map<Call, Interruption>();
   readonly #subscriptions = new Set<Interruption>();
   readonly #lastWrites = new Map<string, LastWrite>();
@@ -125,9 +131,16 @@ export class FetchTransport implements Transport {
       stream = read && page && !page.hasMore ? this.#createSessionStream(read, page) : response.stream;
       return response;
     };
+    const isInterrupted = () => interruption.reason !== undefined;
     const takePush = async () => {
-      const body = interruption.reason === undefined ? await stream?.readPage(interruption) : undefined;
-      return body && !("code" in body) ? decodeResult(read ? "read" : "watchPrefix", body) : undefined;
+      if (!stream || isInterrupted()) return undefined;
+      const { endpoint, isClosed } = stream;
+      const body = await stream.readPage(interruption);
+      if (!("code" in body)) return decodeResult(read ? "read" : "watchPrefix", body);
+      // A stream without any input may only be buffered by a proxy.
+      const isBroken = body.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && stream.hasInput && !isClosed;
+      if (isBroken && !isInterrupted()) this.#leaveEndpoint(endpoint);
+      return undefined;
     };
     let pageCount = 0;
     return {
@@ -162,6 +175,10 @@ export class FetchTransport implements Transport {
     return this.#endpoints[this.#endpointIndex] as HttpEndpoint;
   }
 
+  #leaveEndpoint(failed: HttpEndpoint): void {
+    if (this.#endpoint === failed) this.#endpointIndex = (this.#endpointIndex + 1) % this.#endpoints.length;
+  }
+
   #createSessionStream(read: pb.ReadRequest, page: Page): EventStream {
     const parameters = {
       session_id: read.sessionId,
@@ -194,44 +211,50 @@ export class FetchTransport implements Transport {
   }
 
   async #runCall(call: Call, interruption: Interruption, previous: LastWrite | undefined): Promise<pb.Response> {
+    const limits: AttemptLimits = {
+      timeoutMs: Math.min(Math.max(call.timeoutMs / 4, minAttemptTimeoutMs), maxAttemptTimeoutMs),
+      isSlow: false,
+      slots: this.#slotPools.getSlots(call.trafficClass, false),
+    };
     try {
       if (previous) await interruption.wait(previous.deadline - performance.now(), previous.completion);
-      let timeoutMs = Math.min(Math.max(call.timeoutMs / 4, minAttemptTimeoutMs), maxAttemptTimeoutMs);
       for (;;) {
-        if (!call.operation.read?.waitMs) await this.#slots.acquireSlot(interruption);
+        if (!call.operation.read?.waitMs) await limits.slots.acquireSlot(interruption);
         if (interruption.reason !== undefined) throw call.createInterruptionError(interruption.reason);
         const startTime = performance.now();
-        const result = await this.#runAttempt(call, interruption, timeoutMs);
-        this.#slots.releaseSlot(interruption);
+        const result = await this.#runAttempt(call, interruption, limits);
+        limits.slots.releaseSlot(interruption);
         if (!("code" in result)) return result;
         call.isOutcomeUnknown ||= mayHideAppliedRequest(call, result);
         const delayMs = call.recordFailure(result, true, this.options.failOnBufferFull);
         if (delayMs === undefined) throw call.createError(result);
         call.lastFailure = result;
         // The request may be slow on every node, as a flush is.
-        if (performance.now() - startTime > timeoutMs / 2) timeoutMs *= 2;
+        if (performance.now() - startTime > limits.timeoutMs / 2) {
+          limits.timeoutMs *= 2;
+          limits.isSlow = true;
+          limits.slots = this.#slotPools.getSlots(call.trafficClass, true);
+        }
         const hasTime = call.deadline - performance.now() > delayMs + minAttemptDurationMs;
         await interruption.wait(hasTime ? delayMs : Infinity);
       }
     } finally {
-      this.#slots.releaseSlot(interruption);
+      limits.slots.releaseSlot(interruption);
       interruption.dispose();
       this.#releaseCall(call);
     }
   }
 
-  async #runAttempt(call: Call, interruption: Interruption, timeoutMs: number): Promise<pb.Response | pb.Error> {
-    const index = this.#endpointIndex;
+  async #runAttempt(call: Call, interruption: Interruption, limits: AttemptLimits): Promise<pb.Response | pb.Error> {
+    const endpoint = this.#endpoint;
     const { watchPrefix } = call.operation;
     const result = await (watchPrefix
-      ? startPrefixStream(this.#endpoint, watchPrefix, interruption, timeoutMs)
-      : postOperation(this.#endpoint, call, interruption, timeoutMs));
+      ? startPrefixStream(endpoint, watchPrefix, interruption, limits.timeoutMs)
+      : postOperation(endpoint, call, interruption, limits, this.#endpoints.length > 1));
     if (!("code" in result)) return result;
-    const { lastCluster } = this.#endpoints[index] as HttpEndpoint;
+    const { lastCluster } = endpoint;
     if (this.#binding.isRestore(lastCluster)) await interruption.wait(Infinity, this.#followRestore(lastCluster));
-    if (isLeaderFailure(result) && this.#endpointIndex === index && interruption.reason === undefined) {
-      this.#endpointIndex = (index + 1) % this.#endpoints.length;
-    }
+    if (isLeaderFailure(result) && interruption.reason === undefined) this.#leaveEndpoint(endpoint);
     if (result.code === pb.ErrorCode.ERROR_CODE_NOT_LEADER) return createFailure(result.message);
     // HTTP does not carry the age of a call, so a late replay can be that of this call's own earlier attempt.
     if (result.code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED) result.isExpired = false;
@@ -268,18 +291,29 @@ async function postOperation(
   endpoint: HttpEndpoint,
   call: Call,
   interruption: Interruption,
-  timeoutMs: number,
+  { timeoutMs, isSlow, slots }: AttemptLimits,
+  hasOtherEndpoints: boolean,
 ): Promise<pb.Response | pb.Error> {
   const now = performance.now();
   const waitMs = call.updateWait(now);
   const { name, body } = encodeOperation(call.operation, call.size);
-  const request = {
+  const request: HttpRequest = {
     path: name === "deletePrefix" ? "delete_prefix" : name,
     body,
     // The node gives up before the client does, because only its refusal proves that a write had no effect.
     nodeTimeoutMs: roundDuration(waitMs + Math.min(timeoutMs, 0.8 * (call.deadline - now - waitMs))),
     silenceTimeoutMs: waitMs + 1.25 * timeoutMs + body.length / minUploadBytesPerMs,
   };
+  if (call.trafficClass === "largeWrites") {
+    const upload = {
+      size: body.length,
+      getUploadCount: () => slots.attemptCount,
+      responseTimeoutMs: 1.25 * timeoutMs,
+      // A busy link can delay the ping too, so that ends only one attempt of a call.
+      pingedEndpoint: hasOtherEndpoints && !isSlow ? endpoint : undefined,
+    };
+    request.waitForTimeout = (task) => waitForUploadTimeout(upload, task);
+  }
   const result = await endpoint.exchange(request, interruption);
   return "code" in result ? result : decodeResult(name, result);
 }

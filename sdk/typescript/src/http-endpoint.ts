@@ -1,6 +1,6 @@
 import { type ClusterBinding, clusterHeader } from "./cluster-binding.js";
 import { decodeFailure } from "./decoding.js";
-import type { Interruption } from "./interruption.js";
+import { Interruption } from "./interruption.js";
 import type { ClientOptions } from "./types.js";
 import { parseToken } from "./validation.js";
 import { createFailure, pb } from "./wire.js";
@@ -39,6 +39,8 @@ export interface HttpRequest {
   nodeTimeoutMs?: number;
   /** The longest wait for the first byte of the response, and for each later one. */
   silenceTimeoutMs: number;
+  /** Replaces that bound for the first byte. It must also resolve when its `task` is interrupted. */
+  waitForTimeout?: (task: Interruption) => Promise<void>;
 }
 
 /** The base URL of a node's HTTP port, or of a proxy for it. */
@@ -65,9 +67,13 @@ export class HttpEndpoint {
   async exchange(request: HttpRequest, interruption: Interruption): Promise<Buffer | pb.Error> {
     const controller = new AbortController();
     const restartTimeout = () => interruption.startStep(request.silenceTimeoutMs, () => controller.abort());
+    const monitor = request.waitForTimeout && new Interruption(Infinity);
     try {
-      restartTimeout();
-      const response = await this.sendRequest(request, controller.signal);
+      interruption.startStep(monitor ? Infinity : request.silenceTimeoutMs, () => controller.abort());
+      if (monitor) void request.waitForTimeout?.(monitor).then(() => monitor.reason ?? controller.abort());
+      const response = await this.sendRequest(request, controller.signal).finally(() => {
+        monitor?.interrupt("the upload has ended");
+      });
       const chunks: Uint8Array[] = [];
       for (const readChunk = createBodyReader(response, controller.signal); ;) {
         restartTimeout();

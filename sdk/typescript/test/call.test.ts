@@ -58,3 +58,14 @@ test("a page by recency is one round", async () => {
   });
   expect((await listSessions(dispatcher, () => 0n, { order: "recent", limit: 60 })).sessions).toHaveLength(50);
 });
+
+test("the first commit ID of a process is unique while its clock is at the epoch", async () => {
+  onTestFinished(() => void vi.restoreAllMocks());
+  const createFirstId = async () => {
+    vi.resetModules();
+    const { createCommitId } = await import("../src/commit-id.js");
+    vi.spyOn(Date, "now").mockReturnValueOnce(0);
+    return createCommitId();
+  };
+  expect(await createFirstId()).not.toBe(await createFirstId());
+});
