@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +26,6 @@ const (
 	pendingLinkLayout   = "removed-%016x"
 )
 
-var pendingLinkPattern = regexp.MustCompile(`^removed-[0-9a-f]{16}$`)
-
 var getOverwriteZeros = sync.OnceValue(func() []byte { return NewAlignedBuffer(overwriteStepSize) })
 
 // OverwritingFS overwrites a removed or replaced file with zeros before the filesystem frees its blocks. It starts
@@ -41,6 +37,8 @@ type OverwritingFS struct {
 	tasks     sync.WaitGroup
 	taskMutex sync.Mutex // serializes tasks
 	isClosing atomic.Bool
+	// removePath is os.Remove, except in tests.
+	removePath func(path string) error
 
 	mutex  sync.Mutex // guards the fields below
 	inodes map[inodeID]*openInode
@@ -49,6 +47,9 @@ type OverwritingFS struct {
 	// pendingCount and pendingSize cover the closed files that await their overwrite.
 	pendingCount int
 	pendingSize  int64
+	// failedLinks has the paths of the links that remain after an error. retryTimer is set until they are retried.
+	failedLinks []string
+	retryTimer  *time.Timer
 }
 
 type inodeID struct{ device, number uint64 }
@@ -83,45 +84,10 @@ func (f *trackedFile) Close() error {
 func NewOverwritingFS(directory *Directory, logger *slog.Logger) *OverwritingFS {
 	o := &OverwritingFS{
 		Directory: directory, logger: logger, inodes: map[inodeID]*openInode{}, isRemoved: map[inodeID]bool{},
+		removePath: os.Remove,
 	}
 	o.reportFailure(directory.path, o.resumeOverwrites())
 	return o
-}
-
-func (o *OverwritingFS) resumeOverwrites() error {
-	names, err := o.List(".")
-	names = slices.DeleteFunc(names, func(name string) bool { return !pendingLinkPattern.MatchString(name) })
-	if len(names) == 0 {
-		return err
-	}
-	// The crashed process may not have synced its removals, and their directories are unknown.
-	if err := syncDirectoryTree(o.path); err != nil {
-		return err
-	}
-	for _, name := range names {
-		path := o.resolvePath(name)
-		removed, err := openForOverwrite(path, o.path)
-		if err != nil {
-			o.reportFailure(path, err)
-			continue
-		}
-		removed.linkPath = path
-		o.disposeFile(removed)
-	}
-	return nil
-}
-
-// syncDirectoryTree skips the directories that the process may not open, such as lost+found.
-func syncDirectoryTree(root string) error {
-	return fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			err = syncPath(filepath.Join(root, name))
-		}
-		if errors.Is(err, fs.ErrPermission) {
-			return fs.SkipDir
-		}
-		return err
-	})
 }
 
 func statInode(file *os.File) (id inodeID, status unix.Stat_t, err error) {
@@ -205,7 +171,8 @@ func (o *OverwritingFS) retainFile(path string) (*removedFile, error) {
 	}
 	removed, err := openForOverwrite(linkPath, filepath.Dir(path))
 	if err != nil {
-		return nil, errors.Join(err, os.Remove(linkPath))
+		o.finishLink(linkPath, err)
+		return nil, err
 	}
 	removed.linkPath = linkPath
 	return removed, nil
@@ -240,7 +207,9 @@ func (o *OverwritingFS) scheduleOverwrite(removed *removedFile, freeBytes int64)
 	// Another link shows a removal that has failed, or belongs to an operator's copy of the directory.
 	hasOtherLink := status.Nlink > 1 || status.Nlink == 1 && removed.linkPath == ""
 	if err != nil || hasOtherLink || o.isRemoved[id] {
-		removed.removeLink()
+		if removed.linkPath != "" && !o.tryRemoveLink(removed.linkPath) {
+			o.addFailedLinkLocked(removed.linkPath)
+		}
 		removed.closeHandles()
 		return false
 	}
@@ -271,7 +240,6 @@ func (o *OverwritingFS) startOverwriteLocked(removed *removedFile) {
 }
 
 func (o *OverwritingFS) overwriteFile(removed *removedFile) {
-	defer o.finishRemoval(removed)
 	// Otherwise a power loss could bring the name back, with zeros as its content.
 	err := removed.parent.Sync()
 	_ = bypassPageCache(removed.file) // Buffered writes have the same effect.
@@ -282,22 +250,17 @@ func (o *OverwritingFS) overwriteFile(removed *removedFile) {
 		size := min(overwriteStepSize, AlignUp(removed.size-offset))
 		_, err = removed.file.WriteAt(getOverwriteZeros()[:size], offset)
 	}
-	o.reportFailure(removed.file.Name(), errors.Join(err, syncData(removed.file)))
+	o.finishRemoval(removed, errors.Join(err, syncData(removed.file)))
 }
 
 // finishRemoval updates isRemoved while the inode has no link, and before another file can reuse its number.
-func (o *OverwritingFS) finishRemoval(removed *removedFile) {
-	removed.removeLink()
+func (o *OverwritingFS) finishRemoval(removed *removedFile, overwriteError error) {
+	o.reportFailure(removed.file.Name(), overwriteError)
+	o.finishLink(removed.linkPath, overwriteError)
 	o.mutex.Lock()
 	delete(o.isRemoved, removed.id)
 	o.mutex.Unlock()
 	removed.closeHandles()
-}
-
-func (f *removedFile) removeLink() {
-	if f.linkPath != "" {
-		_ = os.Remove(f.linkPath) // The next start removes a remaining link.
-	}
 }
 
 func (f *removedFile) closeHandles() { _, _ = f.file.Close(), f.parent.Close() }
@@ -314,7 +277,7 @@ func (o *OverwritingFS) reportFailure(path string, err error) {
 func (o *OverwritingFS) HasPendingOverwrites() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.pendingCount > 0
+	return o.pendingCount > 0 || len(o.failedLinks) > 0
 }
 
 // FinishOverwrites overwrites all removed files at full speed, also the open ones. The FS must not be in use.
