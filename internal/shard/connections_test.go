@@ -161,3 +161,15 @@ func TestOnlyCopyAtTheAddressOfAMemberShowsThatItHasRetired(t *testing.T) {
 		}
 	}
 }
+
+// The retired identity is a member at the node's own address until it is replaced.
+func TestFrameToOwnRetiredIdentityCreatesNoPeer(t *testing.T) {
+	c := newConnections(t)
+	c.loop.set.options.RetiredNodeIDs = []uint64{2}
+	receiveFrame(t, c, &rpb.Frame{
+		ProtocolVersion: protocolVersion, FromNodeId: c.loop.NodeID(), ToNodeId: 2, Position: &rpb.Position{BootId: 7},
+	})
+	if c.FindPeer(c.loop.NodeID()) != nil {
+		t.Error("the node has a peer for itself")
+	}
+}

@@ -60,7 +60,7 @@ func (d *dispatcher) checkHeader(frame *rpb.Frame) bool {
 		return false
 	}
 	if frame.ToNodeId != s.NodeID() {
-		if slices.Contains(s.options.RetiredNodeIDs, frame.ToNodeId) {
+		if slices.Contains(s.options.RetiredNodeIDs, frame.ToNodeId) && frame.FromNodeId != s.NodeID() {
 			// The sender may wait for that identity.
 			c := &s.loops[0].connections
 			c.loop.Post(func() { c.GetFrame(c.getPeer(frame.FromNodeId, frame.FromAddress), true) })
