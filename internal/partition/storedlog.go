@@ -41,6 +41,7 @@ func (s StoredLog) HasUnflushedWrites() bool {
 	firstIndex, _ := s.log.FirstIndex() // Neither call returns an error.
 	lastIndex, _ := s.log.LastIndex()
 	manifests, flushedIndex := []*format.Manifest{s.manifest}, s.manifest.FlushedIndex
+	isPublicationPending := logentry.PrecedesPublication(s.manifest, firstIndex-1)
 	var lastWriteIndex uint64
 	for index := firstIndex; index <= lastIndex; {
 		entries := s.log.ReadIntactEntries(index, min(index+replayBatchLength, lastIndex+1), replayBatchSize)
@@ -62,11 +63,12 @@ func (s StoredLog) HasUnflushedWrites() bool {
 					manifests = slices.Delete(manifests, 0, 1)
 				}
 				flushedIndex = manifests[0].FlushedIndex
+				isPublicationPending = isPublicationPending && effect.PublishedIndex < s.manifest.LogIndex
 			}
 		}
 		index += uint64(max(1, len(entries)))
 	}
-	return lastWriteIndex > flushedIndex
+	return lastWriteIndex > flushedIndex || isPublicationPending
 }
 
 // replayBatchLength bounds the entries that StoredLog reads at once.

@@ -6,7 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -35,9 +39,25 @@ func (s *Shard) HasUnflushedWrites() bool {
 
 // HasUnflushedWrites implements replication.StateMachine.
 func (p *partition) HasUnflushedWrites() bool {
+	return p.state.HasUnpublishedWrite() || p.state.IsPublicationPending && p.state.Group.IsElected() ||
+		p.mayHaveUnappliedWrite()
+}
+
+// mayHaveUnappliedWrite reads nothing from the disk. An election or an edit also leaves an unapplied entry.
+func (p *partition) mayHaveUnappliedWrite() bool {
 	status := p.state.Group.GetStatus()
-	return status.AppliedIndex < status.LastIndex || p.state.HasUnpublishedWrite() ||
-		p.state.IsPublicationPending && p.state.Group.IsElected()
+	if status.AppliedIndex >= status.LastIndex {
+		return false
+	}
+	storage := logstore.MemoryStorage{Group: p.state.Group.Log()}
+	entries, err := storage.Entries(status.AppliedIndex+1, status.LastIndex+1, replayBatchSize)
+	if err != nil || uint64(len(entries)) < status.LastIndex-status.AppliedIndex || logstore.NeedsLoad(entries) {
+		return true
+	}
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		kind, err := logentry.DecodeKind(entry.GetData())
+		return logentry.HasData(entry) && (err != nil || kind == logentry.Writes)
+	})
 }
 
 // ListPendingManifests returns the manifests from the snapshots of release 0.4.0 that the bucket may lack.

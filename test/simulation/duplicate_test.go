@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
@@ -92,6 +95,13 @@ func TestIdleOriginalReplacesPositionRecordOfCopy(t *testing.T) {
 		duplicate.isLeaving, duplicate.mayRetire = true, true
 		duplicate.replaceDisk(s.b.disk.Clone())
 		s.sleep(10 * time.Second)
+		// An isolated copy of this release writes no record, but one of an earlier release does.
+		log := duplicate.node.Log()
+		position := &rpb.Position{BootId: log.BootID(), Sequence: log.SyncedSequence()}
+		record, err := (&rpb.PositionRecord{FormatVersion: 1, Position: position}).MarshalVT()
+		s.requireSuccess(err)
+		record = binary.LittleEndian.AppendUint64(record, xxhash.Sum64(record))
+		s.putObjects(map[string]string{s.b.getPositionRecordKey(): string(record)})
 		duplicate.removePermanently()
 		s.sleep(70 * time.Second)
 		s.loseAllPower()

@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
@@ -163,5 +166,36 @@ func TestCurrentDiskKeepsCommitThatSnapshotsHaveOverwritten(t *testing.T) {
 		s.requireFlush()
 		s.a.replaceDisk(current[s.a])
 		s.requireAbandonedCopies(value, 1)
+	})
+}
+
+// The nodes that leave for recover --from-bucket cause such an election, and a log that counts needs an operator.
+func TestOnlyUnappliedWritesCountAsUnflushed(t *testing.T) {
+	runScenario(t, useExclusions, func(s *scenario) {
+		s.waitForInitialSplits()
+		g := s.selectGroup(0)
+		s.requireFlush()
+		s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
+		s.assignRoles()
+		requireUnflushedWrites := func(m *machine, expected bool) {
+			status := m.getReplica(0).GetStatus()
+			if actual := m.node.Partitions().HasUnflushedWrites(); actual != expected ||
+				status.AppliedIndex == status.LastIndex {
+				s.fail("HasUnflushedWrites = %t with the status %+v, expected %t", actual, status, expected)
+			}
+		}
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return !hasType(message, raftpb.MsgAppResp) }
+		release := s.a.holdDown(false)
+		winner := g.waitForElection(s.b, s.c)
+		requireUnflushedWrites(winner, false)
+		g.filter = nil
+		release()
+		s.assignRoles()
+		s.sleep(10 * time.Second)
+		s.assignRoles()
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool { return !hasType(message, raftpb.MsgAppResp) }
+		g.proposeCommit()
+		requireUnflushedWrites(s.a, true)
+		g.filter = nil
 	})
 }
