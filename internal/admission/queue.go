@@ -25,6 +25,9 @@ type Key struct {
 	Client any
 }
 
+// SharedGroup marks a Key.Group of independent clients, each of which can block the others.
+type SharedGroup interface{ MarkShared() }
+
 // Request asks a Queue for a part of its capacity.
 type Request struct {
 	Key
@@ -330,13 +333,15 @@ func (q *Queue[T]) GetNextExpiry() time.Duration {
 func (q *Queue[T]) GetHeldCost() int { return q.root.heldCost }
 
 // GetBlockingGroups returns the Key.Group of each group that holds or awaits capacity for which another group
-// waits. Other tokens count only while the whole capacity is held, because each token has its own part until then.
+// waits, and of each SharedGroup that waits. Other tokens count only while the whole capacity is held, because each
+// token has its own part until then.
 func (q *Queue[T]) GetBlockingGroups() (keys []any) {
 	isExhausted := q.root.heldCost >= q.capacity && len(q.expiries) > 0
 	for _, token := range q.tokens {
 		for key, group := range token.children {
 			otherWaitingCount := token.waiting.Len() - min(group.queuedSize, 1)
-			if isExhausted || otherWaitingCount > 0 {
+			_, isShared := key.(SharedGroup)
+			if isExhausted || otherWaitingCount > 0 || isShared && group.queuedSize > 0 {
 				keys = append(keys, key)
 			}
 		}

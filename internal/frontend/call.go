@@ -24,8 +24,9 @@ type Call struct {
 	request request
 	content requestContent
 	// hasClockBasedID is set while the commit ID is one that this node has generated with its own clock.
-	hasClockBasedID     bool
-	acceptsSubscription bool
+	hasClockBasedID bool
+	// watchers is set by Subscribe.
+	watchers *watcherGroup
 	// query is nil until the start of a request that is not a write.
 	query      *query
 	isAnswered bool
@@ -90,6 +91,10 @@ func (c *Call) Close() {
 	if c.query != nil {
 		c.query.memory.release()
 	}
+	if c.watchers != nil {
+		c.pipeline.watchers.leaveGroup(c.watchers, c.connection)
+		c.watchers = nil
+	}
 }
 
 // getTimeout returns a default unless the client has a timeout.
@@ -147,7 +152,7 @@ func (c *Call) queueRequest(run *requestRun, r *request, content requestContent,
 }
 
 func (c *Call) addQuery(q *query) *pb.Error {
-	c.query = q
+	c.query, q.memory.watchers = q, c.watchers
 	return nil
 }
 

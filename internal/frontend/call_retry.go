@@ -67,7 +67,7 @@ func (c *Call) retryAtLeader(localError *pb.Error) *pb.Response {
 	} else if refusal != nil {
 		return &pb.Response{Error: refusal}
 	}
-	response, err := c.sendWrite(ctx)
+	response, err := c.sendWrite(backend.WithTokenName(ctx, c.request.token.Name))
 	if err != nil && mayHaveSucceeded {
 		// The retry's error says nothing about the local attempt.
 		commit, _ := c.content.operation.(*pb.CommitRequest)

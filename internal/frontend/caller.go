@@ -31,6 +31,9 @@ type Connection interface {
 type source interface {
 	// queueRequest makes r wait for execution capacity, and then starts or refuses it.
 	queueRequest(run *requestRun, r *request, content requestContent, queued admission.Request)
+	// validateWrite calls r.addValidWrite, in the order of the caller's writes to the session. If isLarge is set, it
+	// first waits for Limiter.Validations. After an error the caller refuses r.
+	validateWrite(run *requestRun, r *request, content requestContent, isLarge bool) *pb.Error
 	// addQuery follows the validation of q. Unless it returns an error, finishQuery follows.
 	addQuery(q *query) *pb.Error
 	// addSubscription precedes addQuery if the operation has push_credit.

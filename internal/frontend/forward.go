@@ -123,7 +123,7 @@ func (q *query) forward(ctx context.Context) (message, error) {
 	if err := q.caller.pipeline.startForwarding(); err != nil {
 		return nil, err
 	}
-	ctx, forwarder := backend.WithTokenName(ctx, q.token.Name), q.caller.forwarder
+	forwarder := q.caller.forwarder
 	switch operation := q.operation.(type) {
 	case *pb.ReadRequest:
 		return q.forwardRead(ctx)

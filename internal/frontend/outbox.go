@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,11 +48,15 @@ type outbox struct {
 	reservations []*reservation
 
 	// mutex guards the fields below.
-	mutex         sync.Mutex
-	responses     []*pb.Response
-	queryResults  []queryResult
-	pingCount     int
-	announcements []*pb.Route
+	mutex        sync.Mutex
+	responses    []*pb.Response
+	queryResults []queryResult
+	// A push must not precede the response that has started its subscription. subscribingCount is the number of
+	// queryResults up to the last such response, and heldPushes wait for the first precedingCount.
+	subscribingCount, precedingCount int
+	heldPushes                       *subscription.Pushes
+	pingCount                        int
+	announcements                    []*pb.Route
 	// After isFinishing no request is admitted. The stream ends with finalError once all are answered.
 	isFinishing bool
 	finalError  error
@@ -84,6 +89,9 @@ func (o *outbox) queueQueryResult(result queryResult) {
 	} else {
 		o.queryResults = append(o.queryResults, result)
 		o.unsent.addSize(estimateQueuedSize(result.response))
+		if result.response.IsSubscribed {
+			o.subscribingCount = len(o.queryResults)
+		}
 	}
 }
 
@@ -157,6 +165,9 @@ func (o *outbox) takeBatch() bool {
 	batch.Responses = append(batch.Responses, o.responses[:count]...)
 	o.responses = slices.Delete(o.responses, 0, count)
 	batch.AnnouncedRoutes, o.announcements = o.announcements, nil
+	if o.heldPushes == nil {
+		o.heldPushes, o.precedingCount = o.outlet.TakePushes(), o.subscribingCount
+	}
 	size := 0
 	for len(o.queryResults) > 0 && size < maxBatchQuerySize {
 		result := o.queryResults[0]
@@ -164,12 +175,21 @@ func (o *outbox) takeBatch() bool {
 		o.queryResults[0], o.queryResults = queryResult{}, o.queryResults[1:]
 		batch.Responses = append(batch.Responses, result.response)
 		o.reservations = append(o.reservations, result.memory)
+		o.subscribingCount, o.precedingCount = max(0, o.subscribingCount-1), max(0, o.precedingCount-1)
 	}
-	// A push must not precede the response that has started its subscription.
-	if len(o.queryResults) == 0 {
-		o.pushes = o.outlet.TakePushes()
+	if o.precedingCount == 0 {
+		o.pushes, o.heldPushes = o.heldPushes, nil
 	}
 	return len(batch.Responses)+len(batch.AnnouncedRoutes) > 0 || o.pushes != nil
+}
+
+// discardPushes keeps only the ended IDs of the pushes that the sender has taken from the outlet.
+func (o *outbox) discardPushes() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if pushes := cmp.Or(o.pushes, o.heldPushes); pushes != nil {
+		o.outlet.DiscardPushes(pushes)
+	}
 }
 
 // getFinalError reports whether the stream has nothing left to send, and the error that ends it.
@@ -205,5 +225,6 @@ func (o *outbox) close() {
 	}
 	o.unsent.addSize(-estimateQueuedSize(o.responses...))
 	o.isFinishing, o.isClosed = true, true
-	o.responses, o.queryResults = nil, nil
+	o.outlet.ReleasePushes(o.heldPushes)
+	o.responses, o.queryResults, o.heldPushes, o.subscribingCount = nil, nil, nil, 0
 }

@@ -97,6 +97,7 @@ type Pipeline struct {
 	drainHooks hookList
 
 	subscriptions *subscription.Hub
+	watchers      watcherGroups
 
 	// ctx ends at Close, and draining at Drain.
 	ctx, draining            context.Context

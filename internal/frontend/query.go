@@ -104,7 +104,7 @@ func (q *query) tryFinishRead() (isFinished bool) {
 func (q *query) run() {
 	ctx, cancel := sched.WithTimeout(q.ctx, q.caller.pipeline.runtime, q.getRemainingTime())
 	defer cancel()
-	result, err := q.execute(ctx)
+	result, err := q.execute(backend.WithTokenName(ctx, q.token.Name))
 	q.finish(result, backend.ConvertError(err))
 }
 
@@ -213,6 +213,11 @@ func (q *query) completePage(page *pb.ReadResponse) *pb.ReadResponse {
 	return page
 }
 
+// getConnectionKey differs from Caller.GetConnectionKey if another node has forwarded q.
+func (q *query) getConnectionKey() admission.Key {
+	return admission.Key{Token: q.token.Name, Group: q.caller.connection}
+}
+
 func (q *query) acquireList(ctx context.Context) (capacity.Grant, error) {
 	return q.waitForPool(ctx, q.caller.hop.Lists, capacity.WaitingRequestSize)
 }
@@ -220,7 +225,7 @@ func (q *query) acquireList(ctx context.Context) (capacity.Grant, error) {
 func (q *query) waitForPool(ctx context.Context, pool *capacity.Pool, size int) (capacity.Grant, error) {
 	previousAge := q.getAge()
 	defer func() { q.queueTime += q.getAge() - previousAge }()
-	return pool.Acquire(ctx, admission.Request{Key: q.caller.GetConnectionKey(), Cost: 1, Size: size})
+	return pool.Acquire(ctx, admission.Request{Key: q.getConnectionKey(), Cost: 1, Size: size})
 }
 
 // deletePrefix does not require that the node leads a partition.

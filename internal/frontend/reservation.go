@@ -19,6 +19,8 @@ var errResponseMemoryExhausted = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE
 type reservation struct {
 	caller    *Caller
 	tokenName string
+	// watchers is nil unless the response is a page of an event stream.
+	watchers *watcherGroup
 	// memory holds size bytes, or nothing.
 	memory capacity.Grant
 	size   int
@@ -35,11 +37,14 @@ type reservation struct {
 type storeReadGroup struct{}
 
 func (r *reservation) getKey() admission.Key {
-	key := admission.Key{Token: r.tokenName, Group: r.caller.connection}
-	if r.needsStore {
-		key.Group, key.Client = storeReadGroup{}, key.Group
+	switch connection := r.caller.connection; {
+	case r.needsStore:
+		return admission.Key{Token: r.tokenName, Group: storeReadGroup{}, Client: connection}
+	case r.watchers != nil:
+		return admission.Key{Token: r.tokenName, Group: r.watchers, Client: connection}
+	default:
+		return admission.Key{Token: r.tokenName, Group: connection}
 	}
-	return key
 }
 
 // StartStoreWait implements backend.StoreWaitReservation.
@@ -55,10 +60,10 @@ func (r *reservation) StartStoreWait() error {
 
 // endStoreWait charges the memory to the connection again, on which its release now depends.
 func (r *reservation) endStoreWait() {
-	if r.needsStore && r.memory.IsHeld() {
-		r.memory.MoveToGroup(r.caller.connection)
+	neededStore := r.needsStore
+	if r.needsStore = false; neededStore && r.memory.IsHeld() {
+		r.memory.MoveToGroup(r.getKey().Group)
 	}
-	r.needsStore = false
 }
 
 // Reserve implements backend.ReadReservation. After errResponseMemoryExhausted it holds nothing, so that no

@@ -18,14 +18,11 @@ func (p *Pipeline) handleResults() {
 			case *query:
 				owner.setConfirmation(result)
 				p.senders.addRead(owner)
-			case *session.AppliedWrites:
-				p.subscriptions.HandleWrites(owner)
-			case *session.Progress:
-				p.subscriptions.HandleProgress(owner)
-			case *session.LostRange:
-				p.subscriptions.HandleLoss(owner.Hashes)
+			case *session.AppliedWrites, *session.Progress, *session.LostRange:
+				p.subscriptions.AddEvent(owner)
 			}
 		}
+		p.subscriptions.FinishRound()
 		p.senders.runSenders()
 	}
 }

@@ -28,6 +28,7 @@ type Stream struct {
 	watcher               *routing.Watcher
 	longCalls             longCallTable
 	rights                subscriberRights
+	validations           validationQueues
 	cancel, cancelQueries context.CancelFunc
 	removeDrainHook       func()
 	// isSendScheduled is set while the stream is in Pipeline.senders, or a timer will add it.
@@ -43,9 +44,7 @@ func (s *Stream) TakeBatch() *pb.ResponseBatch {
 	hasBatch := o.takeBatch()
 	if !s.rights.checkRights(s) {
 		s.pipeline.senders.startSenders()
-		if o.pushes != nil {
-			o.outlet.DiscardPushes(o.pushes)
-		}
+		o.discardPushes()
 	}
 	if !hasBatch {
 		return nil

@@ -55,11 +55,6 @@ func (m *watchMemory) Acquire(ctx context.Context, size int) (release func(), _ 
 	return memory.Release, err
 }
 
-// GetFeedSize returns the memory that the caller of NewPrefixFeed must reserve.
-func (p *Pipeline) GetFeedSize() int {
-	return router.FeedSize + router.FeedRangeSize*len(p.Options.GetRoutes().GetRoutes())
-}
-
 // subscribingState is the part of a query that has push_credit.
 type subscribingState struct {
 	// downstream pushes to the caller. It is nil for a Call.
@@ -83,13 +78,11 @@ func getPushCredit(operation any) uint32 {
 func (s *Stream) addSubscription(q *query) *pb.Error {
 	p, size := s.pipeline, subscriptionSize+q.size
 	_, isFeed := q.operation.(*pb.WatchPrefixRequest)
-	if isFeed {
-		size += p.GetFeedSize()
-	} else if s.isGateway() {
+	if s.isGateway() {
 		size += relaySize
 	}
 	pool := p.Limiter.Subscriptions
-	memory, isAdmitted := pool.TryAcquire(admission.Key{Token: q.token.Name, Group: s.connection}, size)
+	memory, isAdmitted := pool.TryAcquire(q.getConnectionKey(), size)
 	if !isAdmitted {
 		return pool.Refusal
 	}
@@ -187,7 +180,7 @@ func (p *Pipeline) relayFeed(ctx context.Context, state *subscribingState) {
 
 // watchPrefix returns the first page. It does not require that the node leads a partition.
 func (q *query) watchPrefix(ctx context.Context, request *pb.WatchPrefixRequest) (message, error) {
-	feed, err := q.caller.pipeline.NewPrefixFeed(q.token.Name, request)
+	feed, err := q.caller.pipeline.NewPrefixFeed(q.getConnectionKey(), request)
 	if err != nil {
 		return nil, err
 	}
@@ -200,14 +193,19 @@ func (q *query) watchPrefix(ctx context.Context, request *pb.WatchPrefixRequest)
 	return feed.NextPage(ctx, sched.NoTimeout)
 }
 
-// NewPrefixFeed starts an authorized watch, whose requests take the capacity of the token called tokenName.
-func (p *Pipeline) NewPrefixFeed(tokenName string, request *pb.WatchPrefixRequest) (*router.PrefixFeed, error) {
+// NewPrefixFeed starts an authorized watch, whose memory is charged to key and whose requests name its token.
+func (p *Pipeline) NewPrefixFeed(key admission.Key, request *pb.WatchPrefixRequest) (*router.PrefixFeed, error) {
 	if err := p.startForwarding(); err != nil {
 		return nil, err
 	}
-	ctx := backend.WithTokenName(p.draining, tokenName)
-	feed, refusal := p.routers.entry.NewPrefixFeed(ctx, request, p.Options.GetRoutes().GetClusterId(),
-		p.newWatchMemory(tokenName))
+	reserve := func(size int) (release func(), refusal *pb.Error) {
+		if memory, isAdmitted := p.Limiter.Subscriptions.TryAcquire(key, size); isAdmitted {
+			return memory.Release, nil
+		}
+		return nil, p.Limiter.Subscriptions.Refusal
+	}
+	feed, refusal := p.routers.entry.NewPrefixFeed(backend.WithTokenName(p.draining, key.Token), request,
+		router.FeedOptions{Routes: p.Options.GetRoutes(), Reserve: reserve, Memory: p.newWatchMemory(key.Token)})
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -217,7 +215,7 @@ func (p *Pipeline) NewPrefixFeed(tokenName string, request *pb.WatchPrefixReques
 // Subscribe is Execute for a read that may have push_credit. The caller must cancel the subscription, and check
 // its client's rights before it uses a push.
 func (c *Call) Subscribe(ctx context.Context, read *pb.ReadRequest) (*pb.ReadResponse, *router.Subscription, error) {
-	c.acceptsSubscription = true
+	c.watchers = c.pipeline.watchers.joinGroup(read.SessionId, c.connection)
 	result, err := c.Execute(ctx, read)
 	page, _ := result.(*pb.ReadResponse)
 	if c.query == nil || c.query.subscribing == nil {
@@ -232,7 +230,7 @@ func (c *Call) Subscribe(ctx context.Context, read *pb.ReadRequest) (*pb.ReadRes
 // addSubscription makes the leader send its pushes to the router of this node, even if that is the leader. One
 // connection then carries those of all calls, and the router follows the changes of leader.
 func (c *Call) addSubscription(q *query) *pb.Error {
-	if c.acceptsSubscription {
+	if c.watchers != nil {
 		q.subscribing = new(subscribingState)
 	} else if read, isRead := q.operation.(*pb.ReadRequest); isRead {
 		read.PushCredit = 0

@@ -43,6 +43,13 @@ func (r *request) startWrite(run *requestRun, content requestContent) *pb.Error 
 		r.forwardWrite(content)
 		return nil
 	}
+	return r.caller.source.validateWrite(run, r, content, isLargeCommit(commit, r.size))
+}
+
+// addValidWrite validates the write of r on the calling task, and adds it to run.
+func (r *request) addValidWrite(run *requestRun, content requestContent) *pb.Error {
+	commit, _ := content.operation.(*pb.CommitRequest)
+	deletion, _ := content.operation.(*pb.DeleteRequest)
 	write, err := prepareWrite(commit, deletion)
 	if err == nil {
 		err = write.SetPredecessors(content.envelope.GetPrecedingCommitIds())

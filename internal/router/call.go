@@ -56,6 +56,9 @@ type call struct {
 	// subscription is nil unless the request has push_credit.
 	subscription *Subscription
 
+	// subscribingWindow is nil unless the call holds one of its slots.
+	subscribingWindow *sched.FairSemaphore
+
 	state        callState
 	queue        *queue
 	slot         uint32
@@ -103,9 +106,7 @@ func (call *call) getWaitDuration() time.Duration {
 func (d *dispatcher) execute(ctx context.Context, call *call) (*pb.Response, error) {
 	call.done = d.signals.Get().(sched.Signal)
 	defer d.signals.Put(call.done)
-	if !call.isWrite() {
-		call.request.TokenName = backend.GetTokenName(ctx)
-	}
+	call.request.TokenName = backend.GetTokenName(ctx)
 	if err := d.submit(ctx, call); err != nil {
 		return nil, err
 	}
@@ -164,7 +165,9 @@ func (d *dispatcher) abortLocked(call *call, cause error) {
 		// Reporting the success now would break the order of completions.
 		call.isOutcomeUnknown = true
 	case callWaiting:
-		lastError = cmp.Or(d.partitions.findPartition(call.hash).lastError, lastError)
+		if lastError == nil || !d.isShared() {
+			lastError = cmp.Or(d.partitions.findPartition(call.hash).lastError, lastError)
+		}
 	}
 	d.failLocked(call, call.newInterruptionError(cause, cmp.Or(lastError, call.queue.lastError)))
 }

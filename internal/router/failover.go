@@ -22,8 +22,18 @@ const (
 // failOverLocked selects another node for the partition of call, whose attempt has failed with reason.
 func (d *dispatcher) failOverLocked(call *call, reason *pb.Error) {
 	d.applyRoutesLocked(reason.Route)
-	d.replaceLeaderLocked(d.partitions.findPartition(call.hash), call.attempt.stream.address, reason)
+	address := call.attempt.stream.address
+	if d.isShared() && call.attempt.isSent {
+		// The errors of other calls quote the partition's, and a response can name the session or commit ID of call.
+		redacted := newUnavailableError("another request to %s has failed with %s", address, reason.Code.Name())
+		redacted.Route = reason.Route
+		reason = redacted
+	}
+	d.replaceLeaderLocked(d.partitions.findPartition(call.hash), address, reason)
 }
+
+// isShared reports whether the calls come from different clients, as on a node.
+func (d *dispatcher) isShared() bool { return d.options.IgnoresCredits }
 
 func (d *dispatcher) replaceLeaderLocked(target *partition, failedAddress string, reason *pb.Error) {
 	if target.leader != failedAddress {

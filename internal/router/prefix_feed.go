@@ -27,10 +27,23 @@ const (
 	feedResponseSize = 16 << 20
 	feedQueueSize    = 4 << 20
 
-	// A PrefixFeed takes FeedSize with the page that its caller sends, and FeedRangeSize for each partition.
-	FeedSize      = 64 << 10
-	FeedRangeSize = 2*smallRangeSize + 1<<10
+	// A PrefixFeed takes feedSize with the page that its caller sends, and feedRangeSize for each range.
+	feedSize      = 64 << 10
+	feedRangeSize = 2*smallRangeSize + 1<<10
+	// A cursor has a position for each partition that its node knew. It may have twice as many as this node knows, and
+	// unknownPartitionCount more.
+	unknownPartitionCount = 64
 )
+
+// FeedOptions configure a PrefixFeed. Every field is required.
+type FeedOptions struct {
+	// Routes is the node's partition map.
+	Routes *pb.Routes
+	// Reserve charges what the feed holds until Close, or returns the refusal. It does not block.
+	Reserve func(size int) (release func(), refusal *pb.Error)
+	// Memory has the large responses and queues.
+	Memory Memory
+}
 
 // PrefixFeed merges the changes of a prefix in all partitions. A node runs it for a client's watch. One task uses it,
 // and must call Close.
@@ -39,7 +52,10 @@ type PrefixFeed struct {
 	prefix       string
 	skipExisting bool
 	clusterID    uint64
-	memory       Memory
+	options      FeedOptions
+	// releases return the memory of the feed and of reservedCount ranges.
+	releases      []func()
+	reservedCount int
 	// ctx ends at Close.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -88,14 +104,23 @@ func (r rangeResult) discard() {
 	}
 }
 
-// NewPrefixFeed starts at the cursor of a validated request, in the cluster with clusterID. The values of ctx apply to
-// its requests.
+// NewPrefixFeed starts at the cursor of a validated request. The values of ctx apply to its requests.
 func (r *Router) NewPrefixFeed(
-	ctx context.Context, request *pb.WatchPrefixRequest, clusterID uint64, memory Memory,
-) (*PrefixFeed, *pb.Error) {
+	ctx context.Context, request *pb.WatchPrefixRequest, options FeedOptions,
+) (_ *PrefixFeed, refusal *pb.Error) {
+	clusterID, partitionCount := options.Routes.GetClusterId(), len(options.Routes.GetRoutes())
 	f := &PrefixFeed{
 		router: r, prefix: request.Prefix, skipExisting: request.SkipExisting, clusterID: clusterID,
-		memory: memory, hasInput: r.dispatcher.runtime.NewSignal(),
+		options: options, hasInput: r.dispatcher.runtime.NewSignal(),
+	}
+	f.ctx, f.cancel = context.WithCancel(ctx)
+	defer func() {
+		if refusal != nil {
+			f.Close()
+		}
+	}()
+	if err := f.reserveRanges(max(1, partitionCount)); err != nil {
+		return nil, err
 	}
 	positions := []*pb.ChangePosition{{LastHash: keyspace.AllHashes.Last}}
 	if request.Cursor != "" {
@@ -109,23 +134,50 @@ func (r *Router) NewPrefixFeed(
 			positions, f.clusterID = cursor.Positions, cmp.Or(clusterID, cursor.ClusterID)
 		}
 	}
+	if len(positions) > 2*partitionCount+unknownPartitionCount {
+		return nil, newUnavailableError("cursor has positions in %d partitions, but this node knows only %d",
+			len(positions), partitionCount)
+	}
 	// With the partition map, which a node has locally, all ranges start at once. Without it they start in turn.
 	_ = r.Connect(ctx)
-	f.ctx, f.cancel = context.WithCancel(ctx)
 	for _, position := range positions {
-		f.ranges = append(f.ranges, f.divideRange(position)...)
+		if err := f.insertRanges(len(f.ranges), position); err != nil {
+			return nil, err
+		}
 	}
 	return f, nil
 }
 
-// divideRange cuts position at the known partition boundaries.
-func (f *PrefixFeed) divideRange(position *pb.ChangePosition) (ranges []*feedRange) {
-	for _, hashes := range f.router.divideRanges([]keyspace.Range{keyspace.GetRange(position)}) {
+// reserveRanges raises the reservation to rangeCount ranges.
+func (f *PrefixFeed) reserveRanges(rangeCount int) *pb.Error {
+	if rangeCount <= f.reservedCount {
+		return nil
+	}
+	size := (rangeCount - f.reservedCount) * feedRangeSize
+	if f.reservedCount == 0 {
+		size += feedSize
+	}
+	release, refusal := f.options.Reserve(size)
+	if refusal == nil {
+		f.releases, f.reservedCount = append(f.releases, release), rangeCount
+	}
+	return refusal
+}
+
+// insertRanges cuts position at the known partition boundaries, and inserts the parts at index of f.ranges.
+func (f *PrefixFeed) insertRanges(index int, position *pb.ChangePosition) *pb.Error {
+	parts := f.router.divideRanges([]keyspace.Range{keyspace.GetRange(position)})
+	if err := f.reserveRanges(len(f.ranges) + len(parts)); err != nil {
+		return err
+	}
+	ranges := make([]*feedRange, 0, len(parts))
+	for _, hashes := range parts {
 		part := position.CloneVT()
 		part.FirstHash, part.LastHash = hashes.First, hashes.Last
 		ranges = append(ranges, &feedRange{position: part})
 	}
-	return ranges
+	f.ranges = slices.Insert(f.ranges, index, ranges...)
+	return nil
 }
 
 // NextPage returns nil if there is no page within idleTimeout, which may be sched.NoTimeout. The first page waits for a
@@ -188,7 +240,9 @@ func (f *PrefixFeed) receiveResponses() error {
 		if answered.LastHash < r.position.LastHash {
 			remainder := r.position.CloneVT()
 			remainder.FirstHash, r.position.LastHash = answered.LastHash+1, answered.LastHash
-			f.ranges = slices.Insert(f.ranges, index+1, f.divideRange(remainder)...)
+			if err := f.insertRanges(index+1, remainder); err != nil {
+				return err
+			}
 		}
 		// The position from which the leader has scanned is that of the cursor, until the changes are returned.
 		if result.response.DeletesMissing || r.position.NextDeleteVersion == 0 {
@@ -211,7 +265,7 @@ func (f *PrefixFeed) startLoading(r *feedRange) {
 		request.SizeLimit = uint32(min(max(feedResponseSize/len(f.ranges), largeRangeSize), backend.MaxChangesSize))
 	}
 	queue := QueueOptions{
-		Size: smallRangeSize, MaxSize: max(feedQueueSize/len(f.ranges), largeRangeSize), Memory: f.memory,
+		Size: smallRangeSize, MaxSize: max(feedQueueSize/len(f.ranges), largeRangeSize), Memory: f.options.Memory,
 	}
 	loading := sched.NewFuture[rangeResult](d.runtime)
 	r.loading, r.subscription = loading, nil
@@ -227,7 +281,7 @@ func (f *PrefixFeed) startLoading(r *feedRange) {
 // loadRange waits for the memory of a large response.
 func (f *PrefixFeed) loadRange(request *pb.ListChangesRequest, queue QueueOptions) (result rangeResult, _ error) {
 	if request.SizeLimit > smallRangeSize {
-		release, err := f.memory.Acquire(f.ctx, int(request.SizeLimit))
+		release, err := f.options.Memory.Acquire(f.ctx, int(request.SizeLimit))
 		if err != nil {
 			return result, err
 		}
@@ -282,7 +336,7 @@ func (r *feedRange) takeChange() (change *pb.SessionChange) {
 	return change
 }
 
-// Close ends the requests and the subscriptions.
+// Close ends the requests and the subscriptions. It may be called more than once.
 func (f *PrefixFeed) Close() {
 	f.cancel()
 	for _, r := range f.ranges {
@@ -293,4 +347,8 @@ func (f *PrefixFeed) Close() {
 		r.subscription.Cancel()
 		r.discardResponse()
 	}
+	for _, release := range f.releases {
+		release()
+	}
+	f.releases = nil
 }

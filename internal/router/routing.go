@@ -35,7 +35,7 @@ type partition struct {
 	// backoffID changes to cancel the timers of a backoff.
 	backoffID int
 	// subscribingWindow is nil until the first request for a subscription.
-	subscribingWindow *sched.Semaphore
+	subscribingWindow *sched.FairSemaphore
 	credits           creditWindow
 }
 

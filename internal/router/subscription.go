@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -22,8 +24,8 @@ const (
 	pushOverhead   = 384
 	// queueGrowthSize is the least that a queue takes from QueueOptions.Memory at once.
 	queueGrowthSize = 32 << 10
-	// maxSubscribingCount bounds a router's unanswered requests for subscriptions to one partition. After a failover,
-	// commits then wait behind few of them.
+	// maxSubscribingCount bounds a router's requests for subscriptions to one partition that are neither answered nor
+	// overdue. After a failover, commits then wait behind few of them. The tokens take turns.
 	maxSubscribingCount = 256
 )
 
@@ -347,19 +349,20 @@ func (d *dispatcher) subscribe(
 	call.subscription = &Subscription{options: queue}
 	// A node of release 0.4.0 holds a long poll.
 	if call.getWaitDuration() == 0 {
-		window := d.getSubscribingWindow(call.hash)
-		if !window.TryAcquire(1) {
+		window, tokenName := d.getSubscribingWindow(call.hash), backend.GetTokenName(ctx)
+		if !window.TryAcquire(tokenName) {
 			if _, hasTimeout := sched.GetRemainingTime(ctx, d.runtime); !hasTimeout {
 				var cancel context.CancelFunc
 				ctx, cancel = sched.WithTimeout(ctx, d.runtime, min(d.options.Timeout, maxTimeout))
 				defer cancel()
 			}
-			if err := window.Acquire(ctx, 1); err != nil {
+			if err := window.Acquire(ctx, tokenName); err != nil {
 				return nil, nil, call.newInterruptionError(err,
 					newUnavailableError("%d earlier watches of the partition have no response", maxSubscribingCount))
 			}
 		}
-		defer window.Release(1)
+		call.subscribingWindow = window
+		defer call.releaseSubscribingSlot() // No sweep visits the call after execute.
 	}
 	response, err := d.execute(ctx, call)
 	if call.subscription.group == nil {
@@ -371,12 +374,31 @@ func (d *dispatcher) subscribe(
 	return response, call.subscription, nil
 }
 
-func (d *dispatcher) getSubscribingWindow(hash uint64) *sched.Semaphore {
+func (call *call) releaseSubscribingSlot() {
+	if call.subscribingWindow != nil {
+		call.subscribingWindow.Release(call.request.TokenName)
+		call.subscribingWindow = nil
+	}
+}
+
+// releaseOverdueSlotsLocked frees the slots of the requests that a known leader has not answered in time. They wait
+// there for the store or for memory, which the next request may not need.
+func (d *dispatcher) releaseOverdueSlotsLocked(now time.Duration) {
+	for _, call := range d.pending.filter(func(call *call) bool {
+		return call.subscribingWindow != nil && call.state == callInFlight && call.attempt.isSent &&
+			now-call.attempt.startTime >= timeouts.OverdueAttempt &&
+			!d.partitions.findPartition(call.hash).isLeaderGuessed
+	}) {
+		call.releaseSubscribingSlot()
+	}
+}
+
+func (d *dispatcher) getSubscribingWindow(hash uint64) *sched.FairSemaphore {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	target := d.partitions.findPartition(hash)
 	if target.subscribingWindow == nil {
-		target.subscribingWindow = sched.NewSemaphore(d.runtime, maxSubscribingCount)
+		target.subscribingWindow = sched.NewFairSemaphore(d.runtime, maxSubscribingCount, maxSubscribingCount)
 	}
 	return target.subscribingWindow
 }

@@ -40,6 +40,7 @@ func (d *dispatcher) sweepLocked() {
 		}
 	}
 	d.handleOverdueCallsLocked(now)
+	d.releaseOverdueSlotsLocked(now)
 	for _, target := range d.partitions {
 		d.sweepCreditsLocked(&target.credits)
 	}

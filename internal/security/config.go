@@ -1,12 +1,10 @@
 package security
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"net"
 	"os"
@@ -17,8 +15,6 @@ import (
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-const reloadInterval = time.Second
 
 // Config is a node's credentials. A nil *Config means no security: its methods return nil TLS
 // configurations and authenticate every caller as admin. It is safe for concurrent use.
@@ -33,6 +29,8 @@ type Config struct {
 	reloadError    atomic.Pointer[error]
 	// fileVersion identifies the files at the last reload. Only Load and Watch use it.
 	fileVersion string
+	// lastCheck is nil unless Watch runs.
+	lastCheck atomic.Pointer[fileCheck]
 }
 
 // Load reads the credentials in directory.
@@ -128,42 +126,6 @@ func (c *Config) reloadCertificate() error {
 	}
 	c.certificate.Store(pair)
 	return nil
-}
-
-// getFileVersion returns a string that changes when a reloadable file does.
-func (c *Config) getFileVersion() string {
-	var version strings.Builder
-	for _, name := range []string{TokensFileName, NodeCertificateFileName, NodeKeyFileName} {
-		data, err := os.ReadFile(filepath.Join(c.directory, name))
-		fmt.Fprintln(&version, hashToken(string(data)), err)
-	}
-	return version.String()
-}
-
-// Watch reloads the files within reloadInterval of a change, until ctx ends. At most one call may run.
-func (c *Config) Watch(ctx context.Context, logger *slog.Logger) {
-	if c == nil {
-		return
-	}
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		version := c.getFileVersion()
-		if version == c.fileVersion {
-			continue
-		}
-		c.fileVersion = version
-		if err := c.Reload(); err != nil {
-			logger.Error("credentials reload failed; the previous values stay in effect", "error", err)
-		} else {
-			logger.Info("credentials reloaded", "token_count", len(*c.principals.Load()))
-		}
-	}
 }
 
 // GetCertificateExpiry returns the end of the node certificate's validity. c must not be nil.
@@ -267,6 +229,7 @@ func (c *Config) Authenticate(credential Credential) (*Principal, *pb.Error) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 			`the request has no token; expected the header "Authorization: Bearer <token>"`)
 	}
+	c.waitForCurrentCheck()
 	principal := (*c.principals.Load())[credential.tokenDigest]
 	if principal == nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token is unknown or revoked")

@@ -72,6 +72,8 @@ type Limiter struct {
 	Entry, Gateway, Leader *Hop
 	// PrefixDeletes is separate from Hop.Lists, because its requests wait for writes while they hold it.
 	PrefixDeletes *Pool
+	// Validations has the processors that decompress, compress and hash large commits.
+	Validations *Pool
 	// WatchQueues has the pushes and the changes of a prefix that wait for the slow clients of this node.
 	WatchQueues *Pool
 	// No request waits for these pools.
@@ -88,6 +90,7 @@ func NewLimiter(options Options) *Limiter {
 	listCount := max(1, options.CoreCount/coresPerList)
 	l.Entry, l.Gateway, l.Leader = l.addHop(clusterListFactor*listCount), l.addHop(listCount), l.addHop(listCount)
 	l.PrefixDeletes = l.addPool("prefix deletes", 8, MaxQueueSize)
+	l.Validations = l.addPool("the validation of large commits", max(2, options.CoreCount), MaxQueueSize)
 	l.EventStreams = l.addPool("event streams", options.MaxEventStreamCount, 0)
 	subscriptionMemory := cmp.Or(options.MemoryLimit, defaultMemoryLimit) / subscriptionMemoryDivisor
 	l.Subscriptions = l.addPool("subscriptions", subscriptionMemory, 0)

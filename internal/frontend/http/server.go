@@ -50,11 +50,17 @@ type Server struct {
 func NewServer(pipeline *frontend.Pipeline, connections *sockets.Set, options Options) *Server {
 	s := &Server{options: options, pipeline: pipeline, connections: connections, activity: newActivityMeter(time.Now())}
 	s.routes, s.pushWorkers.maxCount = s.newHTTPRoutes(), max(1, pipeline.Options.CoreCount/2)
+	for path, route := range s.routes {
+		if route.access != accessPublic && route.access != accessWatch {
+			route.handle = limitCalls(route.handle, route.access == accessSessions)
+			s.routes[path] = route
+		}
+	}
 	s.http = &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			connection := getConnection(request.Context())
-			connection.CountRequests(1)
-			defer connection.CountRequests(-1)
+			if connections.IsNearlyFull() {
+				writer.Header().Set("Connection", "close") // Busy clients would otherwise keep every connection.
+			}
 			s.routeRequest(writer, request)
 		}),
 		ConnContext:       withConnection,
@@ -67,6 +73,23 @@ func NewServer(pipeline *frontend.Pipeline, connections *sockets.Set, options Op
 		ErrorLog: slog.NewLogLogger(pipeline.Options.Logger.Handler(), slog.LevelDebug),
 	}
 	return s
+}
+
+// limitCalls keeps the connection from being replaced during handle. Only an authenticated request does that, so
+// callers without a token cannot occupy the connections. If isBounded is set, it also leaves some to the probes.
+func limitCalls(handle httpHandler, isBounded bool) httpHandler {
+	return func(writer http.ResponseWriter, request *http.Request, principal *security.Principal) error {
+		connection := getConnection(request.Context())
+		if isBounded {
+			if refusal := connection.StartCall(principal.Name); refusal != nil {
+				return refusal
+			}
+			defer connection.EndCall(principal.Name)
+		}
+		connection.CountRequests(1)
+		defer connection.CountRequests(-1)
+		return handle(writer, request, principal)
+	}
 }
 
 // Serve serves listener and closes it. It returns nil after Shutdown or Close.
@@ -98,6 +121,7 @@ func withConnection(ctx context.Context, connection net.Conn) context.Context {
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		connection = secured.NetConn()
 	}
+	connection.(*sockets.Connection).IgnoreTraffic()
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 

@@ -1,6 +1,7 @@
 package http
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -24,6 +25,12 @@ const heartbeatComment = ":\n"
 
 // eventStreamSize is the memory of an idle stream: the goroutines and buffers of package http, and its subscription.
 const eventStreamSize = 40 << 10
+
+// maxUncheckedSize holds each event that has more than one commit, and eventEnd is the last line of an event.
+const (
+	maxUncheckedSize = 64 << 10
+	eventEnd         = "\n\n"
+)
 
 var (
 	errClientDisconnected = errors.New("the client has disconnected or stalled")
@@ -110,11 +117,9 @@ func (e *eventStream) sendPages() error {
 		return limiter.EventStreams.Refusal
 	}
 	defer e.connection.EndEventStream()
-	size := eventStreamSize
-	if e.prefix != nil {
-		size += e.server.pipeline.GetFeedSize()
-	}
-	memory, isAdmitted := limiter.Subscriptions.TryAcquire(key, size)
+	e.connection.CountRequests(1)
+	defer e.connection.CountRequests(-1)
+	memory, isAdmitted := limiter.Subscriptions.TryAcquire(key, eventStreamSize)
 	if !isAdmitted {
 		return limiter.Subscriptions.Refusal
 	}
@@ -127,7 +132,7 @@ func (e *eventStream) sendPages() error {
 	defer context.AfterFunc(e.server.pipeline.GetDrainContext(), cancel)()
 	var err error
 	if e.prefix != nil {
-		err = e.sendPrefixPages(ctx)
+		err = e.sendPrefixPages(ctx, key)
 	} else {
 		err = e.sendSessionPages(ctx)
 	}
@@ -147,14 +152,33 @@ func (e *eventStream) sendHeartbeat() error {
 	return e.sendText([]byte(heartbeatComment))
 }
 
-// sendEvents checks the caller's rights after the content of events has been committed.
-func (e *eventStream) sendEvents(events []byte) error {
-	if denial := e.authorizeCaller(); denial != nil {
-		return denial
-	}
+// sendEvents checks the caller's rights after the content of events has been committed, and again after each
+// maxUncheckedSize bytes. As in writeChunks, the client must read frontend.TransferChunkSize within the stall timeout.
+func (e *eventStream) sendEvents(events []byte) (err error) {
 	e.connection.Output.StartTransfer()
 	defer e.connection.Output.EndTransfer()
-	return e.sendText(events)
+	controller := http.NewResponseController(e.writer)
+	for offset, deadlineOffset := 0, 0; offset < len(events) && err == nil; {
+		if denial := e.authorizeCaller(); denial != nil {
+			if offset == 0 || bytes.HasSuffix(events[:offset], []byte(eventEnd)) {
+				return denial
+			}
+			// No event can follow a part of one. The client discards that part, and is denied when it reconnects.
+			e.connection.Close()
+			return errClientDisconnected
+		}
+		if offset >= deadlineOffset {
+			_ = controller.SetWriteDeadline(time.Now().Add(e.server.pipeline.Options.StallTimeout))
+			deadlineOffset += frontend.TransferChunkSize
+		}
+		part := events[offset:min(offset+maxUncheckedSize, len(events))]
+		if index := bytes.LastIndex(part, []byte(eventEnd)); index >= 0 {
+			part = part[:index+len(eventEnd)]
+		}
+		_, err = e.writer.Write(part)
+		offset += len(part)
+	}
+	return e.finishWrite(err)
 }
 
 // writeEvents is sendEvents for a connection that does not block.

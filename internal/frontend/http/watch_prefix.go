@@ -4,12 +4,13 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-func (e *eventStream) sendPrefixPages(ctx context.Context) error {
-	feed, err := e.server.pipeline.NewPrefixFeed(e.principal.Name, e.prefix)
+func (e *eventStream) sendPrefixPages(ctx context.Context, key admission.Key) error {
+	feed, err := e.server.pipeline.NewPrefixFeed(key, e.prefix)
 	if err != nil {
 		return err
 	}

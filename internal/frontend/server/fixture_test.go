@@ -232,6 +232,7 @@ type fixtureOptions struct {
 	ClientRouting  routing.Mode
 	StallTimeout   time.Duration
 	RequestTimeout time.Duration
+	MemoryLimit    int
 
 	GetStatus       func(context.Context) (proto.Message, error)
 	FaultHandler    http.Handler
@@ -290,7 +291,7 @@ func startFixture(t testing.TB, options fixtureOptions) *fixture {
 			Address: options.Address, Leaderships: options.Leaderships, GetReadiness: options.GetReadiness,
 			Security: options.Security, Registerer: registry, Logger: options.Logger,
 			ClientRouting: options.ClientRouting, StallTimeout: options.StallTimeout,
-			RequestTimeout: options.RequestTimeout, CheckPeer: options.CheckPeer,
+			RequestTimeout: options.RequestTimeout, CheckPeer: options.CheckPeer, MemoryLimit: options.MemoryLimit,
 		},
 		HTTP: httpapi.Options{
 			GetStatus: options.GetStatus, Gatherer: registry, FaultHandler: options.FaultHandler,

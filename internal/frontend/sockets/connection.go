@@ -30,6 +30,7 @@ type Connection struct {
 	requestCount   atomic.Int32
 	Input, Output  Progress
 	isStallCounted atomic.Bool
+	ignoresTraffic atomic.Bool
 	// uploads has each *upload in the request memory as a key. Each counts as a transfer of input.
 	uploads sync.Map
 	// nonblocking is nil while Write may block.
@@ -102,7 +103,15 @@ func (c *Connection) ReclaimMemory(timeout time.Duration) {
 func (c *Connection) GetAddress() string { return c.RemoteAddr().String() }
 
 // CountRequests implements frontend.Connection.
-func (c *Connection) CountRequests(delta int32) { c.requestCount.Add(delta) }
+func (c *Connection) CountRequests(delta int32) {
+	if c.ignoresTraffic.Load() {
+		c.activityTime.Store(int64(time.Since(clockOrigin)))
+	}
+	c.requestCount.Add(delta)
+}
+
+// IgnoreTraffic makes c count as idle since its start or its last counted request, whatever else it transfers.
+func (c *Connection) IgnoreTraffic() { c.ignoresTraffic.Store(true) }
 
 // GetSendTimeout returns the time in which a client must receive a message of size bytes.
 func GetSendTimeout(stallTimeout time.Duration, size int) time.Duration {
@@ -110,7 +119,11 @@ func GetSendTimeout(stallTimeout time.Duration, size int) time.Duration {
 }
 
 // RecordActivity is for input that does not pass through Read.
-func (c *Connection) RecordActivity() { c.activityTime.Store(int64(time.Since(clockOrigin))) }
+func (c *Connection) RecordActivity() {
+	if !c.ignoresTraffic.Load() {
+		c.activityTime.Store(int64(time.Since(clockOrigin)))
+	}
+}
 
 func (c *Connection) getIdleTime() time.Duration {
 	return time.Since(clockOrigin) - time.Duration(c.activityTime.Load())

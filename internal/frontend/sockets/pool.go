@@ -47,6 +47,9 @@ type Set struct {
 	connections map[*Connection]struct{}
 	// streamCount of the connections carry an event stream, and do not count toward limit.
 	streamCount int
+	// callCount of the connections carry a call, and callCounts has those of each token.
+	callCount  int
+	callCounts map[string]int
 }
 
 // NewPool returns a Pool of at most limit connections. createSpoolFile returns an empty, unlinked file for the body of
@@ -64,6 +67,7 @@ func (p *Pool) AddSet(protocol string, limit int) *Set {
 		logLimiter:  rate.Sometimes{Interval: timeouts.ConnectionLogInterval},
 		metrics:     p.pipeline.Reporter.GetConnectionMetrics(protocol),
 		connections: map[*Connection]struct{}{},
+		callCounts:  map[string]int{},
 	}
 	s.hasRemoved.L = &p.mutex
 	p.sets = append(p.sets, s)
@@ -107,7 +111,7 @@ func (c *Connection) TryStartEventStream() bool {
 	s := c.set
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
-	if s.streamCount >= s.pool.limit-s.pool.limit/8 {
+	if s.streamCount >= subtractReserve(s.pool.limit) {
 		return false
 	}
 	s.streamCount++

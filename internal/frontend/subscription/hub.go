@@ -40,6 +40,9 @@ type Hub struct {
 	unsentSize atomic.Int64
 	// count and pushCount are for the metrics.
 	count, pushCount atomic.Int64
+	// prefixCount is the number of subscriptions to prefixes.
+	prefixCount atomic.Int64
+	events      eventQueue
 
 	// mutex guards the fields below, every Subscription and topic, and Outlet.subscriptions.
 	mutex              sync.Mutex
@@ -48,8 +51,9 @@ type Hub struct {
 	prefixCounts  map[int]int
 	prefixLengths []int
 	// lostRanges has those whose subscriptions are still being ended.
-	lostRanges []keyspace.Range
-	pages      pageEncoder
+	lostRanges  []keyspace.Range
+	pages       pageEncoder
+	foundTopics []*topic
 	// lastSerial numbers the encoded pushes.
 	lastSerial uint64
 }
@@ -84,39 +88,60 @@ func (h *Hub) GetCount() int64 { return h.count.Load() }
 // GetPushCount returns the number of pages that subscriptions have received.
 func (h *Hub) GetPushCount() int64 { return h.pushCount.Load() }
 
-// HandleWrites pushes the records of one entry.
-func (h *Hub) HandleWrites(writes *session.AppliedWrites) {
+// handleWrites pushes the records of one entry. If it returns false, writes has the records that exceed budget.
+func (h *Hub) handleWrites(writes *session.AppliedWrites, budget *visitBudget) (isComplete bool) {
 	clusterID := h.options.GetClusterID()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.sessions.ordered)+len(h.prefixes.ordered) == 0 {
-		return
+		return true
 	}
+	defer h.pages.releaseRecord()
 	var record session.Record
-	for writes.Records.ReadRecord(&record) {
+	for remaining := writes.Records; writes.Records.ReadRecord(&record); remaining = writes.Records {
 		if record.Head.Version == 0 {
 			continue // The delete of a missing session changes nothing.
 		}
-		if found := h.sessions.byKey[string(record.SessionID)]; found != nil && h.isLostLocked(found) {
-			found.endSubscriptionsLocked()
-		} else if found != nil {
-			h.pushToSessionLocked(found, &record, writes.HistoryVersion, clusterID)
+		topics, visitCount := h.findTopicsLocked(record.SessionID)
+		if !budget.tryAddVisits(visitCount) {
+			writes.Records = remaining
+			return false
 		}
-		// A push can end a subscription, which removes its length from the list.
-		for index := len(h.prefixLengths) - 1; index >= 0; index-- {
-			if length := h.prefixLengths[index]; length <= len(record.SessionID) {
-				if found := h.prefixes.byKey[string(record.SessionID[:length])]; found != nil {
-					h.pushToPrefixLocked(found, &record, writes.HistoryVersion)
-				}
+		for _, t := range topics {
+			switch {
+			case budget.isExceededBy(t) || t.table == &h.sessions && h.isLostLocked(t):
+				t.endSubscriptionsLocked()
+			case t.table == &h.sessions:
+				h.pushToSessionLocked(t, &record, writes.HistoryVersion, clusterID)
+			default:
+				h.pushToPrefixLocked(t, &record, writes.HistoryVersion)
 			}
 		}
 	}
-	h.pages.releaseRecord()
+	return true
 }
 
-// HandleLoss stops the pushes for the sessions in hashes. A new task ends their subscriptions, because that takes long
+// findTopicsLocked returns the topics of sessionID, which are valid until the next call, and their subscription count.
+func (h *Hub) findTopicsLocked(sessionID []byte) (_ []*topic, subscriptionCount int) {
+	h.foundTopics = slices.Delete(h.foundTopics, 0, len(h.foundTopics))
+	addTopic := func(found *topic) {
+		if found != nil {
+			h.foundTopics = append(h.foundTopics, found)
+			subscriptionCount += len(found.subscriptions)
+		}
+	}
+	addTopic(h.sessions.byKey[string(sessionID)])
+	for _, length := range slices.Backward(h.prefixLengths) {
+		if length <= len(sessionID) {
+			addTopic(h.prefixes.byKey[string(sessionID[:length])])
+		}
+	}
+	return h.foundTopics, subscriptionCount
+}
+
+// handleLoss stops the pushes for the sessions in hashes. A new task ends their subscriptions, because that takes long
 // for very many, and the caller also completes the commits of other partitions.
-func (h *Hub) HandleLoss(hashes keyspace.Range) {
+func (h *Hub) handleLoss(hashes keyspace.Range) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.visitPrefixSubscriptionsLocked(hashes, func(s *Subscription) { s.endLocked(true) })
@@ -169,10 +194,16 @@ func (h *Hub) joinTopicLocked(s *Subscription, table *topicTable, key string) {
 		h.countPrefixLocked(t, 1)
 	}
 	s.topic, s.topicIndex, t.subscriptions = t, len(t.subscriptions), append(t.subscriptions, s)
+	if table == &h.prefixes {
+		h.prefixCount.Add(1)
+	}
 }
 
 func (h *Hub) leaveTopicLocked(s *Subscription) {
 	t, table := s.topic, s.topic.table
+	if table == &h.prefixes {
+		h.prefixCount.Add(-1)
+	}
 	t.subscriptions[len(t.subscriptions)-1].topicIndex = s.topicIndex
 	if t.subscriptions = removeUnordered(t.subscriptions, s.topicIndex); len(t.subscriptions) == 0 {
 		table.ordered[len(table.ordered)-1].index = t.index

@@ -62,7 +62,8 @@ func encodeAppend(sessionID string, version uint64, message []byte) []byte {
 
 func (f *fixture) applyAppend(sessionID string, version uint64, message []byte) {
 	entry := encodeAppend(sessionID, version, message)
-	f.hub.HandleWrites(&session.AppliedWrites{Records: session.NewRecordReader(entry, 0, false)})
+	writes := &session.AppliedWrites{Records: session.NewRecordReader(entry, 0, false)}
+	f.hub.handleEvent(writes, &visitBudget{topicVisitCounts: map[*topic]int{}})
 }
 
 func (f *fixture) addSession(id uint64, credit uint32) *Subscription {
@@ -118,7 +119,7 @@ func TestSubscriptionNeedsCurrentResponse(t *testing.T) {
 		t.Error("expected that only the response with version 2 starts a subscription")
 	}
 	deposed := f.addSession(3, 1000)
-	f.hub.HandleLoss(keyspace.AllHashes)
+	f.hub.handleLoss(keyspace.AllHashes)
 	f.runTasks()
 	if activateAt(deposed, 2) {
 		t.Error("a subscription has started after the loss of its partition")
@@ -136,7 +137,7 @@ func TestLossStopsPushesAtOnceAndEndsItsRange(t *testing.T) {
 			keptCount++
 		}
 	}
-	f.hub.HandleLoss(lost)
+	f.hub.handleLoss(lost)
 	f.applyAppend("a", 2, nil)
 	f.expectBatch(fmt.Sprintf("ended [%d]", sessionCount))
 	if f.runTasks(); f.subscriptionCount != keptCount || len(f.hub.lostRanges) > 0 {
@@ -185,8 +186,8 @@ func TestPrefixSubscriptionContinuesItsResponse(t *testing.T) {
 	f.applyAppend("t", 4, nil)
 	f.applyAppend("t/a", 5, nil)
 	f.applyAppend("u/a", 6, nil)
-	f.hub.HandleProgress(&session.Progress{Hashes: keyspace.AllHashes, NextVersion: 7})
-	f.hub.HandleLoss(keyspace.AllHashes)
+	f.hub.handleProgress(&session.Progress{Hashes: keyspace.AllHashes, NextVersion: 7})
+	f.hub.handleLoss(keyspace.AllHashes)
 	f.expectBatch("[1] 3 [1] 5 [1] 6 ended [1]")
 }
 
@@ -202,7 +203,8 @@ func TestDeliveryAllocatesNothing(t *testing.T) {
 		entries = append(entries, &session.AppliedWrites{Records: session.NewRecordReader(entry, 0, false)})
 	}
 	count := testing.AllocsPerRun(runCount, func() {
-		f.hub.HandleWrites(entries[0])
+		f.hub.AddEvent(entries[0])
+		f.hub.FinishRound()
 		entries = entries[1:]
 	})
 	if count > 0 || f.hub.GetPushCount() != 3*(runCount+1) {

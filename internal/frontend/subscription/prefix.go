@@ -69,9 +69,9 @@ func (h *Hub) pushToPrefixLocked(t *topic, record *session.Record, historyVersio
 	}
 }
 
-// HandleProgress advances the subscriptions to prefixes. A position that stayed behind would lose deletes to the
+// handleProgress advances the subscriptions to prefixes. A position that stayed behind would lose deletes to the
 // merges of other sessions.
-func (h *Hub) HandleProgress(progress *session.Progress) {
+func (h *Hub) handleProgress(progress *session.Progress) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	serial, content := h.encodeChangesLocked(progress.NextVersion)

@@ -1,0 +1,56 @@
+package security
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestFailedReloadOfUnchangedFilesIsRepeated(t *testing.T) {
+	config := generateConfig(t)
+	token, err := AddToken(config.directory, Principal{Name: "new", Role: RoleReadOnly})
+	requireNoError(t, err)
+	// The file is readable when its version is taken, but not for the reload.
+	config.fileVersion = config.getFileVersion()
+	path := filepath.Join(config.directory, TokensFileName)
+	requireNoError(t, os.Rename(path, path+".moved"))
+	requireNoError(t, os.Mkdir(path, 0o700))
+	if config.Reload() == nil {
+		t.Fatal("the reload has succeeded")
+	}
+	requireNoError(t, os.Remove(path))
+	requireNoError(t, os.Rename(path+".moved", path))
+	config.reloadIfOutdated(slog.New(slog.DiscardHandler))
+	if _, denial := config.Authenticate(ParseCredential("Bearer "+token, nil)); denial != nil {
+		t.Errorf("the new token gets %v", denial)
+	}
+}
+
+func TestAuthenticationWaitsForAnOverdueCheck(t *testing.T) {
+	config := generateConfig(t)
+	token, err := AddToken(config.directory, Principal{Name: "revoked", Role: RoleReadOnly})
+	requireNoError(t, err)
+	config.reloadIfOutdated(slog.New(slog.DiscardHandler))
+	requireNoError(t, RevokeToken(config.directory, "revoked"))
+	credential := ParseCredential("Bearer "+token, nil)
+	synctest.Test(t, func(t *testing.T) {
+		setOverdueCheck := func() {
+			config.setLastCheck(&fileCheck{startTime: time.Now().Add(-time.Minute), isReplaced: make(chan struct{})})
+		}
+		setOverdueCheck()
+		startTime := time.Now()
+		for range 3 {
+			if _, denial := config.Authenticate(credential); denial != nil || time.Since(startTime) != checkTimeout {
+				t.Errorf("without a check: %v after %v; expected one wait", denial, time.Since(startTime))
+			}
+		}
+		setOverdueCheck()
+		time.AfterFunc(checkTimeout/2, func() { config.Watch(t.Context(), slog.New(slog.DiscardHandler)) })
+		if _, denial := config.Authenticate(credential); denial == nil {
+			t.Error("the revoked token is accepted")
+		}
+	})
+}
