@@ -62,7 +62,8 @@ func TestEachKindOfRequestStaysWithinTheMemoryLimit(t *testing.T) {
 	commit := &pb.CommitRequest{SessionId: "b", Payload: payload.Append(nil, [][]byte{make([]byte, payload.MaxSize)})}
 	allHashes := &pb.ChangePosition{LastHash: math.MaxUint64}
 	watchPrefix := func(cursor string, credit uint32) *pb.Request {
-		return &pb.Request{WatchPrefix: &pb.WatchPrefixRequest{Prefix: "a", Cursor: cursor, PushCredit: credit}}
+		watch := &pb.WatchPrefixRequest{Prefix: "a", Cursor: cursor, PushCredit: credit}
+		return &pb.Request{WatchPrefix: watch, TimeoutMs: 3000} // Its ranges take longer to start.
 	}
 	for name, test := range map[string]struct {
 		request *pb.Request
@@ -77,7 +78,7 @@ func TestEachKindOfRequestStaysWithinTheMemoryLimit(t *testing.T) {
 		"list_changes":                {&pb.Request{ListChanges: &pb.ListChangesRequest{Position: allHashes}}, 4000},
 		"delete_prefix":               {&pb.Request{DeletePrefix: &pb.DeletePrefixRequest{Prefix: "a"}}, 4000},
 		"watch_prefix":                {watchPrefix("", 1<<20), 4000},
-		"watch_prefix without credit": {watchPrefix("", 0), 4000},
+		"watch_prefix without credit": {watchPrefix("", 0), 12000},
 		"watch_prefix after splits":   {watchPrefix(formatCursor(2*partitionCount), 1<<20), 4000},
 		"watch_prefix of long cursor": {watchPrefix(formatCursor(16384), 1<<20), 20},
 	} {
@@ -97,7 +98,7 @@ func TestEachKindOfRequestStaysWithinTheMemoryLimit(t *testing.T) {
 			stream, batch := f.openFramedStream(""), new(pb.RequestBatch)
 			for id := range uint64(test.count) {
 				request := test.request.CloneVT()
-				request.Id, request.TimeoutMs = id, 1000
+				request.Id, request.TimeoutMs = id, max(request.TimeoutMs, 1000)
 				batch.Requests = append(batch.Requests, request)
 			}
 			heapcap.Run(t, memoryLimit/2, func() {
