@@ -39,9 +39,7 @@ func TestRecoverRefusesDeposedLeader(t *testing.T) {
 		s.b.replaceDisk(s.newDisk())
 		s.c.replaceDisk(s.newDisk())
 		unblock()
-		if err := s.recoverWithoutFollowers(); err == nil || !strings.Contains(err.Error(), "older than the bucket") {
-			s.fail("recover returned %v, expected a refusal", err)
-		}
+		s.requireErrorText(s.recoverWithoutFollowers(), "older than the bucket: the log, whose last manifest")
 		s.recoverFromBucket()
 		s.removeAbandonedLogs()
 	})
