@@ -10,5 +10,7 @@
 - **Rejected:** forcing these groups, which leaves one copy after an ordinary power loss with one dead node. A durable flag on every
   replica that makes the next leader propose the entry: it needs new state, and a leader that changes its generation while it runs.
 - **Cost:** those partitions end their writer epochs and their clients reload, also if nothing was lost, which no survivor can know.
+  The history checker did not know that, and failed 3 of 500 seeds. The simulated operator now records each such command, which can end a
+  session's epoch once and explains nothing else.
 - **Limits:** the right half of a split that no survivor has applied gets no entry. Neither does a replica on release 0.5.0.
 - **Tests:** `TestRecoverOfWaitingGroupsInvalidatesVersionsOfLostCommits`, `TestRecoverOfGroupsWithLeaderKeepsHistory`.

@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/node"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -69,9 +72,27 @@ func (sim *simulatedCluster) declareLost(caller *machine, nodeID uint64) error {
 		m.isDeclaredLost = m.isDeclaredLost || m.isRemoved && m.lastNodeID == nodeID
 	}
 	request := &pb.RecoverRequest{LostNodes: []string{clustermap.FormatID(nodeID)}, Force: true}
+	recovery := history.NewRecovery(history.Call{CallTime: int64(sim.scheduler.Elapsed())})
+	sim.operations = append(sim.operations, recovery)
+	generation := sim.readHighestGeneration()
 	response, err := sim.callRecover(caller, request)
+	hasNoGroups := err == nil && len(response.WaitingGroups) == 0 && len(response.Groups) == 0
+	if hasNoGroups || sim.readHighestGeneration() == generation {
+		// The command has started no history, so it must not have ended a writer epoch.
+		sim.operations = slices.DeleteFunc(sim.operations, func(operation history.Operation) bool {
+			return operation.Kind == recovery.Kind && operation.Call == recovery.Call
+		})
+	}
 	if len(response.GetGroups()) > 0 && !sim.isRecovering {
 		sim.fail("the loss of node %016x alone made recover force the groups %v", nodeID, response.Groups)
 	}
 	return err
+}
+
+func (sim *simulatedCluster) readHighestGeneration() uint64 {
+	ownership, err := bucket.ReadOwnership(context.Background(), sim.store.content)
+	if err != nil {
+		sim.fail("read the ownership of the store: %w", err)
+	}
+	return ownership.GetHighestGeneration(nil)
 }

@@ -156,7 +156,8 @@ func (r *restoration) checkNoServiceAfterJoin() {
 		r.sleep(pollInterval)
 	}
 	for _, operation := range r.operations {
-		if operation.Kind != history.KindExport && operation.Error == "" && operation.CallTime > int64(r.joinTime) {
+		isRequest := operation.Kind != history.KindExport && operation.Kind != history.KindRecovery
+		if isRequest && operation.Error == "" && operation.CallTime > int64(r.joinTime) {
 			r.fail("fencing: the old cluster served a %s at %v, and its successor started at %v",
 				operation.Kind, time.Duration(operation.CallTime), r.joinTime)
 		}

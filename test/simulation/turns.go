@@ -238,7 +238,7 @@ func (c *client) endTTLSuspension(sessionID string, head *pb.StatResponse) error
 	hash := uint64(keyspace.HashSessionID(sessionID))
 	hashRange := keyspace.Range{First: hash, Last: hash}
 	state, err := bucket.LoadOverlappingState(context.Background(), c.store.content, hashRange)
-	if err != nil || head.Version > state.Manifests[0].HistoryVersion ||
+	if err != nil || head.Version > format.GetSuspendedVersion(state.Manifests[0]) ||
 		format.GetRemainingTTLSuspension(state.Manifests[0]) == 0 {
 		return err
 	}

@@ -13,16 +13,16 @@ import (
 
 // A waiting group has a quorum, so a recovery does not force it. Its replicas need permission to continue.
 
-// addGroupIfWaiting adds group to the response if isWaiting is true for one of its replicas.
-func (r *recovery) addGroupIfWaiting(group *survivingGroup, isWaiting func(survivingReplica) bool) {
-	if !slices.ContainsFunc(group.replicas, isWaiting) {
+// addWaitingGroup adds group to the response, unless that has it or the group has no log.
+func (r *recovery) addWaitingGroup(group *survivingGroup) {
+	name := clustermap.FormatGroupID(group.record.FirstHash)
+	hasName := func(listed *pb.RecoveredGroup) bool { return listed.Name == name }
+	if len(group.replicas) == 0 || slices.ContainsFunc(r.response.WaitingGroups, hasName) {
 		return
 	}
 	newest := group.findNewestReplica()
-	r.response.WaitingGroups = append(r.response.WaitingGroups, &pb.RecoveredGroup{
-		Name:            clustermap.FormatGroupID(group.record.FirstHash),
-		SurvivorAddress: newest.node.Address, LastIndex: newest.LastIndex,
-	})
+	r.response.WaitingGroups = append(r.response.WaitingGroups,
+		&pb.RecoveredGroup{Name: name, SurvivorAddress: newest.node.Address, LastIndex: newest.LastIndex})
 }
 
 // mayLackCommits reports whether group has a quorum but no leader, and a named node and one other voter can have
@@ -65,7 +65,7 @@ func (r *recovery) inspectWaitingGroups(ctx context.Context) error {
 		if err := r.checkAllLogsAreKnown(group); err != nil {
 			return err
 		}
-		r.addGroupIfWaiting(group, func(survivingReplica) bool { return true })
+		r.addWaitingGroup(group)
 	}
 	return sched.RunConcurrently(r.Runtime, MaxComparisonCount, len(groups), func(index int) error {
 		newest, isFound := r.findHistoryStart(groups[index])
@@ -86,6 +86,7 @@ func (r *recovery) extendWaitingGroups(ctx context.Context) error {
 	for _, group := range r.collectGroups() {
 		if newest, isFound := r.findHistoryStart(group); isFound && len(r.listSilentHolders(group)) == 0 {
 			groups = append(groups, group.newForcedGroup(newest.node))
+			r.addWaitingGroup(group) // It may have lost its leader since the inspection.
 		}
 	}
 	return r.sendGroups(ctx, groups, func(ownGroups []*controllerpb.ForcedGroup) *controllerpb.LostNodes {
@@ -96,7 +97,9 @@ func (r *recovery) extendWaitingGroups(ctx context.Context) error {
 // resumeWithoutStore ends the wait of the partitions whose replicas have all restarted in a store outage.
 func (r *recovery) resumeWithoutStore(ctx context.Context) error {
 	for _, group := range r.collectGroups() {
-		r.addGroupIfWaiting(group, func(replica survivingReplica) bool { return replica.AwaitsStore })
+		if slices.ContainsFunc(group.replicas, func(replica survivingReplica) bool { return replica.AwaitsStore }) {
+			r.addWaitingGroup(group)
+		}
 		// A partition that is still starting does not report its wait yet.
 		r.loss.GroupsWithoutStore = append(r.loss.GroupsWithoutStore, group.record.FirstHash)
 	}

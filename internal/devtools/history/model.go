@@ -83,6 +83,8 @@ func (s *sessionState) applyEvent(e *event) bool {
 	switch e.Kind {
 	case KindCommit, KindDelete:
 		return s.applyWrite(e)
+	case KindRecovery:
+		return s.endEpoch()
 	case KindExport:
 		s.exportCount++
 		return s.exportCount > e.earlierExportCount && s.matchesExport(e.Result.Commits)

@@ -29,6 +29,8 @@ const (
 	KindList   Kind = "list"
 	KindFlush  Kind = "flush"
 	KindExport Kind = "export"
+	// KindRecovery can end the writer epoch of each session once, at any time after its call.
+	KindRecovery Kind = "recovery"
 )
 
 // The values of Operation.Error that the checks interpret. Any other means "no effect".
@@ -273,6 +275,9 @@ func NewFlush(call Call, sessionID string, err error) Operation {
 func NewExport(call Call, prefix string, commits []ExportedCommit) Operation {
 	return newOperation(KindExport, call, "", Request{Prefix: prefix}, Result{Commits: commits}, nil)
 }
+
+// NewRecovery describes a recover that can start a new history, but must lose no commit.
+func NewRecovery(call Call) Operation { return Operation{Kind: KindRecovery, Call: call} }
 
 func (o *Operation) isWrite() bool { return o.Kind == KindCommit || o.Kind == KindDelete }
 

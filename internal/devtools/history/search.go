@@ -33,7 +33,8 @@ type search struct {
 
 // checkModel checks linearizability, and then that each export shows a state of that order.
 func (s *sessionHistory) checkModel(stepLimit int) {
-	events := slices.DeleteFunc(slices.Clone(s.events), func(e *event) bool { return !e.constrainsState() })
+	events := slices.Concat(s.events, s.recoveries)
+	events = slices.DeleteFunc(events, func(e *event) bool { return !e.constrainsState() })
 	rankByVersion(events)
 	isValid, isDecided := findOrder(events, stepLimit)
 	if isValid {

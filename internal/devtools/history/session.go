@@ -36,8 +36,10 @@ type event struct {
 // isApplied reports whether the event is a write that certainly took effect by ReturnTime.
 func (e *event) isApplied() bool { return e.isWrite() && (e.Error == "" || e.isObserved) }
 
-// isUncertain reports whether the event is a write that can take effect at any time after its call.
-func (e *event) isUncertain() bool { return e.isWrite() && e.Error == errorUnknown && !e.isObserved }
+// isUncertain reports whether the event is a write or a recovery that can take effect at any time after its call.
+func (e *event) isUncertain() bool {
+	return e.isWrite() && e.Error == errorUnknown && !e.isObserved || e.Kind == KindRecovery
+}
 
 // observedMessage is a message in the result of a read or an export.
 type observedMessage struct {
@@ -72,7 +74,9 @@ type sessionHistory struct {
 	// publications are the calls that prove that the state at their call time is in the bucket.
 	publications []Call
 	exports      []Call
-	violations   []Violation
+	// recoveries concern only the model.
+	recoveries []*event
+	violations []Violation
 }
 
 func (s *sessionHistory) reportViolation(property Property, evidence []*event, format string, arguments ...any) {
@@ -134,6 +138,10 @@ func (o *Operation) coversSession(id string) bool {
 }
 
 func (s *sessionHistory) addOperation(operation Operation) {
+	if operation.Kind == KindRecovery {
+		s.recoveries = append(s.recoveries, &event{Operation: operation})
+		return
+	}
 	if operation.Error == "" && (operation.Kind == KindFlush || operation.Result.IsFlushed) {
 		s.publications = append(s.publications, operation.Call)
 	}

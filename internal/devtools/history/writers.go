@@ -77,6 +77,13 @@ func (s *sessionState) applyWriterOptions(commit *event) {
 	}
 }
 
+// endEpoch reports whether there was one. A recovery without an effect is left for the end.
+func (w *writerState) endEpoch() bool {
+	hasEpoch := w.epoch != 0
+	w.epoch, w.sequence = 0, 0
+	return hasEpoch
+}
+
 // getTTL accepts nil.
 func (e *event) getTTL() time.Duration {
 	if e == nil || e.Request.TTLMilliseconds == nil {

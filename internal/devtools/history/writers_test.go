@@ -47,6 +47,19 @@ func TestCheckWriters(t *testing.T) {
 			b.addSequence(1, errorFenced, Result{}, 1)
 		}},
 		"falsely fenced": {PropertyLinearizability, func(b *builder) { b.addSequence(1, errorFenced, Result{}, 1) }},
+		"fenced by a recovery": {"", func(b *builder) {
+			b.add(KindRecovery, Request{}, "", Result{})
+			b.addSequence(1, errorFenced, Result{}, 1)
+		}},
+		"fenced before a recovery": {PropertyLinearizability, func(b *builder) {
+			b.addSequence(1, errorFenced, Result{}, 1)
+			b.add(KindRecovery, Request{}, "", Result{})
+		}},
+		"epoch returns after a recovery": {PropertyLinearizability, func(b *builder) {
+			b.add(KindRecovery, Request{}, "", Result{})
+			b.addSequence(1, errorFenced, Result{}, 1)
+			b.addSequence(1, "", first, 1)
+		}},
 		"replaced writer applied": {PropertyLinearizability, func(b *builder) {
 			b.addAcquisition(11)
 			b.addSequence(1, "", Result{Version: 12, NextIndex: 1}, 1)

@@ -179,7 +179,8 @@ func (v *ttlView) getSuspension() ttlSuspension {
 	if remaining <= 0 {
 		return ttlSuspension{}
 	}
-	return ttlSuspension{lastVersion: v.manifest.HistoryVersion, endTime: v.wallTime.Add(remaining).UnixMicro()}
+	endTime := v.wallTime.Add(remaining).UnixMicro()
+	return ttlSuspension{lastVersion: format.GetSuspendedVersion(v.manifest), endTime: endTime}
 }
 
 // isOldEnough is rules 1 and 4 of ttlExpirer.
