@@ -39,6 +39,9 @@ func (p *Pipeline) AnswerHello(connection Connection, credential security.Creden
 	case address != "" && hello.GetAddress() != "" && address != hello.Address && routes.HasAddress(hello.Address):
 		response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the connection for %s has reached another node; check the name resolution", hello.Address)
+	case p.isOutdatedNode(credential, hello):
+		response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the cluster is finalized, and accepts no request through a node of release 0.4.0; upgrade or stop it")
 	default:
 		h.principal, response.Error = p.Options.Security.Authenticate(credential)
 	}
@@ -46,6 +49,13 @@ func (p *Pipeline) AnswerHello(connection Connection, credential security.Creden
 		response.Routes = p.Directory.SelectRoutes(hello.GatewaySeed)
 	}
 	return h
+}
+
+// isOutdatedNode reports whether hello comes from a refused node, which would forward a commit without its writer
+// epoch. Later releases name the dialed address. Without credentials, such a node looks like an SDK of its release.
+func (p *Pipeline) isOutdatedNode(credential security.Credential, hello *pb.Hello) bool {
+	isOldForwarder := credential.IsNode() && hello != nil && hello.Address == "" && !hello.RequestsRoutes
+	return isOldForwarder && p.Options.IsFinalized != nil && p.Options.IsFinalized()
 }
 
 // StreamOptions describe the transport of a Stream.

@@ -52,6 +52,8 @@ type Options struct {
 	// Transport reaches the other nodes, for forwarded requests. CheckPeer, if set, can refuse one of them.
 	Transport router.Transport
 	CheckPeer func(ctx context.Context, address string) error
+	// IsFinalized, if set, reports whether the cluster refuses the nodes of release 0.4.0.
+	IsFinalized func() bool
 	// Address is the address of this node in the partition map. If it is empty, Hello.address is not checked.
 	Address string
 	// Leaderships has the partitions that Backend leads.
