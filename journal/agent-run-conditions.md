@@ -47,4 +47,5 @@ run's would refuse ordinary calls, which is why Python requires a trace.
 - **Input filters.** The runner passes what the model has seen only to `runCompaction`, after it has stored the summary.
 - **The cache of the Python wrapper.** With `compaction_mode="input"` it summarizes `_session_items`, which later reads do not refresh.
 
-A token, a new `RunContext` and `replaceItems` with `expectedVersion` avoid the first three. The manuals say so.
+A token, a new `RunContext` and `replaceItems` with `expectedVersion` avoid the first three. The manuals say so, and
+`openai-agents-runs.test.ts` has expected failures for the failed state and the manual compaction.

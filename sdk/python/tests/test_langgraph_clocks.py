@@ -1,7 +1,10 @@
 """The order of copies and replays if the checkpoint IDs come from unequal clocks."""
 
+import asyncio
+import json
 import operator
 import pickle
+import threading
 import time
 from types import SimpleNamespace
 from typing import Annotated, TypedDict
@@ -11,7 +14,7 @@ from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.graph import START, StateGraph
 
 import qcommit
-from qcommit.langgraph import QCommitSaver
+from qcommit.langgraph import QCommitSaver, _overlap
 
 CONFIG = {"configurable": {"thread_id": "thread"}}
 for_each_order = pytest.mark.parametrize("order_entries", [list, reversed])
@@ -143,3 +146,43 @@ def test_omits_the_memory_of_a_later_replay_of_an_earlier_checkpoint(savers):
     configs = [state.config for state in graph.get_state_history(CONFIG) if state.next == ("agent",)]
     assert graph.invoke(None, configs[-1])["history"][-1] == "1"
     assert graph.invoke(None, configs[0])["history"][-1] == "123"
+
+
+@pytest.mark.parametrize("clock_owner", ["worker", "leader"])
+def test_stalled_checkpoint_hides_no_turn_after_a_clock_step(endpoints, session_id, monkeypatch, clock_owner):
+    def create_chat(client, reply):
+        builder = StateGraph(AgentState).add_node("model", reply).add_edge(START, "model")
+        return builder.compile(QCommitSaver(client, prefix=f"{session_id}/"))
+
+    def reply_to_first(_):
+        time.sleep(0.002)
+        is_replying.set()
+        return {"history": ["re 1"]}
+
+    def run_other_turn():
+        # The stall exceeds the transit time of the run's last commit, which is the error of its estimate.
+        time.sleep(time.monotonic() - start_time + 0.1)
+        with monkeypatch.context() as patch:
+            patch.setattr(_overlap, "_CLOCK_ID", "other")
+            create_chat(other_client, lambda _: {"history": ["re 2"]}).invoke({"history": ["2"]}, CONFIG)
+
+    async def commit_after_stall(stored_id, messages, **options):
+        records = [json.loads(message) for message in messages]
+        if is_replying.is_set() and any(record["kind"] == "checkpoint" for record in records):
+            ages.append(records[-1]["age"])
+            if len(ages) == 1:
+                await asyncio.get_running_loop().run_in_executor(None, run_other_turn)
+                if clock_owner == "worker":
+                    monkeypatch.setattr(_overlap, "_get_local_time", lambda: time.time_ns() // 1_000_000 - 60_000)
+            elif clock_owner == "leader":
+                # A lower age has the effect of a later commit time.
+                messages = [json.dumps(record | {"age": -60_000}).encode() for record in records]
+        return await commit(stored_id, messages, **options)
+
+    ages, is_replying, start_time = [], threading.Event(), time.monotonic()
+    with qcommit.Client(endpoints) as client, qcommit.Client(endpoints) as other_client:
+        commit = client._async_client.commit
+        monkeypatch.setattr(client._async_client, "commit", commit_after_stall)
+        create_chat(client, reply_to_first).invoke({"history": ["1"]}, CONFIG, durability="sync")
+        assert ages[-1] >= 100
+        assert create_chat(other_client, reply_to_first).get_state(CONFIG).values["history"][-2:] == ["2", "re 2"]

@@ -17,6 +17,8 @@ export interface NewCheckpoint {
   belongsToRun: boolean;
   /** It is an update or a fork whose `newVersions` omit a channel, unlike those of a copy. */
   updatesStoredState: boolean;
+  /** It is the only one that its graph stores, at the end of a run with durability "exit". */
+  endsRun: boolean;
 }
 
 /**
@@ -36,6 +38,7 @@ export function findPosition(log: ThreadLog, child: NewCheckpoint, run: GraphRun
   if (stored) return log.getPosition(stored);
   const parent = log.getCheckpoint(namespace, parentId);
   const bounds = [checkpoint.qcommit_follows ?? [], log.getPosition(parent)];
+  if (run) bounds.push(...run.findEnclosedPositions(namespace, checkpoint.id, child.endsRun ? undefined : parentId));
   if (child.belongsToRun || child.updatesStoredState) bounds.push(run?.order.startPosition ?? log.lastPosition);
   else if (child.metadata.source === "update" && parent) bounds.push(log.readPositions.get(parent) ?? []);
   return createPosition(bounds, checkpoint.id);

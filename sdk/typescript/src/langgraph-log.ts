@@ -35,6 +35,8 @@ export interface CheckpointRecord extends OverlapFields {
   parentId?: string;
   /** The checkpoint's position without its own ID. Absent in the records of release 0.4.0 and earlier. */
   follows?: Position;
+  /** Identifies the invocation of a graph that has stored it. */
+  runId?: string;
   /** The checkpoint without its channel values. */
   checkpoint: StoredValue;
   metadata: StoredValue;
@@ -61,6 +63,8 @@ export interface WritesRecord {
   checkpointId: string;
   taskId: string;
   taskPath: string;
+  /** Only if the writes precede their checkpoint. */
+  runId?: string;
   writes: Write[];
 }
 
@@ -179,13 +183,14 @@ export class ThreadLog implements SessionState {
           values,
           emptyVersions,
         };
-        const { generation, clockId, creationTime } = record;
+        const { generation, clockId, creationTime, runId } = record;
         return {
           formatVersion,
           ...fields,
           generation,
           clockId,
           creationTime,
+          runId,
           prunedIds: record === checkpoints[0] ? prunedIds : undefined,
         };
       }),

@@ -73,10 +73,14 @@ async function findReplayCheckpoints(
 
 /**
  * A running graph can store writes before their checkpoint. They are those of a crashed run only if the latest
- * checkpoint is later both in the log and by its ID. If that run is alive, its checkpoint is refused.
+ * checkpoint is later both in the log and by its ID, and may be of another run. If the first run is alive, its
+ * checkpoint is refused.
  */
 function mayGetCheckpoint(reader: ThreadReader, writes: ThreadRecord, followsLatest: boolean): boolean {
   const { log } = reader;
   if (log.isReferenced(writes) || !reader.hasChunks(getStoredValues(writes))) return false;
-  return followsLatest || writes.checkpointId > (log.latestCheckpoints.get(writes.namespace)?.checkpointId ?? "");
+  const latest = log.latestCheckpoints.get(writes.namespace);
+  if (!latest || followsLatest || writes.checkpointId > latest.checkpointId) return true;
+  // After a backward step of its clock, a run's later checkpoint has a lower ID.
+  return writes.runId !== undefined && writes.runId === latest.runId;
 }

@@ -30,7 +30,7 @@ interface StoredHistory {
 type CheckpointFilter = (record: CheckpointRecord) => Promise<boolean>;
 
 /** With durability "exit", LangGraph stores a first run's initial checkpoint at the end, as a stub with this `step`. */
-const stubStep = -2;
+export const stubStep = -2;
 
 /** Reports whether a subgraph keeps its state between invocations. The namespace of any other has a task ID. */
 export function isStatefulSubgraph(namespace: string): boolean {

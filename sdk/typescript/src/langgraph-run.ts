@@ -4,7 +4,8 @@
 // also has the earlier ones. Each write of a run is conditional on them, and never waits.
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { type CheckpointKey, createKey, type TaskWrite, type ThreadLog } from "./langgraph-log.js";
-import { RunOrder } from "./langgraph-overlap.js";
+import { findLastPosition, type Position } from "./langgraph-order.js";
+import { createId, RunOrder } from "./langgraph-overlap.js";
 
 type WriteKey = Pick<TaskWrite, "taskId" | "writeIndex">;
 
@@ -14,6 +15,8 @@ const runKey = Symbol("qcommit.run");
 /** LangGraph adds `writer` to its own copy of a run's config, so a config without it is never modified. */
 type RunConfig = Omit<RunnableConfig, "configurable"> & {
   writer?: object;
+  durability?: string;
+  checkpointDuring?: boolean;
   configurable?: Record<string, unknown> & { [runKey]?: GraphRun };
 };
 
@@ -26,6 +29,10 @@ const runsByWriter = new WeakMap<object, GraphRun>();
 /** Reports whether `config` belongs to an invocation of a graph, even if `getRun` does not know its run. */
 export function isRunConfig({ writer }: RunConfig): boolean {
   return writer !== undefined;
+}
+
+export function hasExitDurability({ durability, checkpointDuring, configurable }: RunConfig): boolean {
+  return checkpointDuring === false || (durability ?? configurable?.__pregel_durability) === "exit";
 }
 
 /** A graph that a node invokes on another thread inherits the ID of the enclosing thread's checkpoint. */
@@ -59,11 +66,14 @@ export function attachRun(config: RunConfig, threadId: string): GraphRun | undef
 export class GraphRun {
   /** Why a write was refused. LangGraph continues after a failed background write, and must store nothing more. */
   refusalReason: string | undefined;
+  readonly id = createId();
   readonly order = new RunOrder();
   hasLoadedRoot = false;
   #lastSeenKeys: CheckpointKey[] = [];
   /** By the key of their checkpoint. */
   readonly #writeKeys = new Map<string, Set<string>>();
+  /** The last position that the run's subgraphs have stored under each checkpoint, by its namespace and its ID. */
+  readonly #enclosedPositions = new Map<string, Map<string, Position>>();
 
   constructor(readonly threadId: string) {}
 
@@ -84,6 +94,24 @@ export class GraphRun {
   isUnstoredCheckpoint(log: ThreadLog, boundId: string): boolean {
     if (!this.hasLoadedRoot || log.isReferenced({ namespace: "", checkpointId: boundId })) return false;
     return log.findCheckpoints(undefined, boundId).length === 0;
+  }
+
+  addEnclosedPosition(enclosingIds: Record<string, string>, position: Position): void {
+    for (const [namespace, checkpointId] of Object.entries(enclosingIds)) {
+      const positions = this.#enclosedPositions.get(namespace) ?? new Map<string, Position>();
+      positions.set(checkpointId, findLastPosition([positions.get(checkpointId) ?? [], position]));
+      this.#enclosedPositions.set(namespace, positions);
+    }
+  }
+
+  /**
+   * Returns the positions of the subgraphs whose results a checkpoint has: those under `parentId`, or without it under
+   * every other checkpoint. The IDs do not show that order after a backward step of the clock.
+   */
+  findEnclosedPositions(namespace: string, checkpointId: string, parentId: string | undefined): Position[] {
+    const positions = this.#enclosedPositions.get(namespace) ?? new Map<string, Position>();
+    if (parentId !== undefined) return [positions.get(parentId) ?? []];
+    return [...positions].flatMap(([enclosingId, position]) => (enclosingId === checkpointId ? [] : [position]));
   }
 
   addWrites({ namespace, checkpointId }: CheckpointKey, writes: WriteKey[]): void {

@@ -34,11 +34,18 @@ import {
 } from "./langgraph-conditions.js";
 import { findEmptyVersions, type ThreadLog, type ThreadRecord, unorderedFormatVersion } from "./langgraph-log.js";
 import type { PositionedCheckpoint } from "./langgraph-order.js";
-import { RunOrder } from "./langgraph-overlap.js";
+import { Creation, RunOrder } from "./langgraph-overlap.js";
 import { ignoreForeignThread } from "./langgraph-owner.js";
 import { selectLatestRecords } from "./langgraph-prune.js";
-import { type DeltaHistories, ThreadReader } from "./langgraph-reader.js";
-import { attachRun, getRun, type GraphRun, hasInheritedCheckpointId, isRunConfig } from "./langgraph-run.js";
+import { type DeltaHistories, getEnclosingIds, stubStep, ThreadReader } from "./langgraph-reader.js";
+import {
+  attachRun,
+  getRun,
+  type GraphRun,
+  hasExitDurability,
+  hasInheritedCheckpointId,
+  isRunConfig,
+} from "./langgraph-run.js";
 import { ThreadStore } from "./langgraph-store.js";
 import { validateOptions } from "./options.js";
 import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
@@ -169,6 +176,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const threadId = requireField("thread_id", configuredId);
     validateCheckpoint(checkpoint, metadata, newVersions);
     const { id: checkpointId, channel_values: channelValues } = checkpoint;
+    const creation = new Creation({ namespace, checkpointId });
     const inheritsValues = parentId !== undefined || metadata.source === "fork";
     const allVersions = { ...(inheritsValues && checkpoint.channel_versions), ...newVersions };
     const versions = Object.entries(allVersions).filter(([channel]) => Object.hasOwn(channelValues, channel));
@@ -195,9 +203,19 @@ export class QcommitSaver extends BaseCheckpointSaver {
       ["update", "fork"].includes(metadata.source) &&
       Object.keys(checkpoint.channel_versions).some((channel) => !Object.hasOwn(newVersions, channel));
     const belongsToRun = isRunConfig(config);
-    const child = { namespace, parentId, checkpoint, metadata, inheritedVersions, belongsToRun, updatesStoredState };
+    const endsRun = hasExitDurability(config) && metadata.step !== stubStep;
+    const child = {
+      namespace,
+      parentId,
+      checkpoint,
+      metadata,
+      inheritedVersions,
+      belongsToRun,
+      updatesStoredState,
+      endsRun,
+    };
     const run = getRun(config);
-    const [key, order] = [{ namespace, checkpointId }, run?.order ?? new RunOrder()];
+    const order = run?.order ?? new RunOrder();
     const attempt = { hasInheritedValues: false };
     const encodeRecord = (encoder: ChunkEncoder, log: ThreadLog): ThreadRecord | undefined => {
       attempt.hasInheritedValues = hasInheritedValues(log, child);
@@ -210,7 +228,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
         checkpointId,
         parentId,
         follows: position.slice(0, -1),
-        ...order.createFields(log, key, parentId, config.signal?.aborted ?? false),
+        runId: run?.id,
+        ...order.createFields(log, creation, parentId, config.signal?.aborted ?? false),
         checkpoint: encoder.encodeValue(serializedCheckpoint),
         metadata: encoder.encodeValue(serializedMetadata),
         values: values.map((entry) => ({ ...entry, value: encoder.encodeValue(entry.value) })),
@@ -226,7 +245,11 @@ export class QcommitSaver extends BaseCheckpointSaver {
     });
     // If the parent was pruned during a run, the unchanged values must be stored again.
     if (!attempt.hasInheritedValues) return this.put(config, checkpoint, metadata, allVersions);
-    order.observeCommit(storedLog, key);
+    order.observeCommit(storedLog, creation);
+    run?.addEnclosedPosition(
+      getEnclosingIds(metadata),
+      storedLog.getPosition(storedLog.getCheckpoint(namespace, checkpointId)),
+    );
     if (parentId !== undefined) run?.releaseWrites({ namespace, checkpointId: parentId });
     return createConfig(threadId, namespace, checkpointId);
   }
@@ -246,16 +269,17 @@ export class QcommitSaver extends BaseCheckpointSaver {
     }));
     const serializedWrites = await Promise.all(pendingWrites);
     const namespace = fields.namespace ?? "";
-    const encodeRecord = (encoder: ChunkEncoder): ThreadRecord => ({
+    const [key, run] = [{ namespace, checkpointId }, getRun(config)];
+    const encodeRecord = (encoder: ChunkEncoder, log: ThreadLog): ThreadRecord => ({
       formatVersion,
       kind: "writes",
       namespace,
       checkpointId,
       taskId,
       taskPath,
+      runId: log.isKnown(key) ? undefined : run?.id,
       writes: serializedWrites.map((write) => ({ ...write, value: encoder.encodeValue(write.value) })),
     });
-    const [key, run] = [{ namespace, checkpointId }, getRun(config)];
     await this.#threads.appendRecord(threadId, { checkpointId, run, getDependencies: () => [key], encodeRecord });
     const writeKeys = serializedWrites.map(({ writeIndex }) => ({ taskId, writeIndex }));
     run?.addWrites(key, writeKeys);

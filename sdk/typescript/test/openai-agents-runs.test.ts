@@ -224,13 +224,13 @@ describe.each([false, true])("a resumed run with a token %s", (hasToken) => {
   );
 });
 
-describe("behind OpenAIResponsesCompactionSession", () => {
-  function wrapSession(underlyingSession: QcommitSession, beforeSummary?: () => unknown) {
-    const compact = async () => (await beforeSummary?.(), { output: [summary], usage: {} });
-    const client = { responses: { compact } } as unknown as OpenAIResponsesCompactionSessionOptions["client"];
-    return new OpenAIResponsesCompactionSession({ client, underlyingSession, shouldTriggerCompaction: () => true });
-  }
+function wrapSession(underlyingSession: QcommitSession, beforeSummary?: () => unknown) {
+  const compact = async () => (await beforeSummary?.(), { output: [summary], usage: {} });
+  const client = { responses: { compact } } as unknown as OpenAIResponsesCompactionSessionOptions["client"];
+  return new OpenAIResponsesCompactionSession({ client, underlyingSession, shouldTriggerCompaction: () => true });
+}
 
+describe("behind OpenAIResponsesCompactionSession", () => {
   test("compactions keep the TTL and the metadata, unlike a plain clearSession", async () => {
     const { sessionId, openSession, otherSession } = await createSessions();
     const settings = { ttlMs: 3_600_000, metadata: Buffer.from('"title"') };
@@ -282,4 +282,41 @@ test.each([false, true])("a delayed append has no effect after clearSession, wit
   await session.clearSession();
   await expect(cluster.client.commit(sessionId, ["{}"], { commitId })).rejects.toThrow("already used");
   expect((await client.readAll(sessionId)).version).toBe(0);
+});
+
+test.each(["approve", "reject"] as const)(
+  "a first turn with a guardrail resumes without a token: %s",
+  async (decision) => {
+    const sessionId = randomUUID();
+    const openSession = () => new QcommitSession(cluster.client, sessionId);
+    const execute = () => Promise.resolve({ tripwireTriggered: false, outputInfo: null });
+    const agent = createAgent([[createCall("pay")], [reply]], { outputGuardrails: [{ name: "check", execute }] });
+    const paused = await runner.run(agent, "question", { session: openSession() });
+    const state = await RunState.fromString(agent, paused.state.toString());
+    for (const interruption of state.getInterruptions()) state[decision](interruption);
+    await runner.run(agent, state, { session: openSession() });
+    expect(await readTexts(openSession())).toEqual(["question", "function_call", "function_call_result", "reply"]);
+  },
+);
+
+// journal/agent-run-conditions.md shows that a valid caller sends the same requests.
+describe("known issues", () => {
+  test.fails("a compaction outside a run keeps another worker's item", async () => {
+    const { openSession, otherSession } = await createSessions();
+    const session = wrapSession(openSession(), () => otherSession.addItems([user("other")]));
+    await session.runCompaction({ force: true, compactionMode: "input" });
+    expect(await readTexts(otherSession)).toContain("other");
+  });
+
+  test.fails("a failed state without a token stores nothing in a recreated session", async () => {
+    const { openSession, otherSession, recreateSession } = await createSessions();
+    const agent = createAgent([[reply]]);
+    // The model has no streamed response, so this run fails.
+    const failedRun = await runner.run(agent, "question", { session: openSession(), stream: true });
+    await failedRun.completed.catch(() => undefined);
+    const state = await RunState.fromString(agent, failedRun.state.toString());
+    await recreateSession();
+    await runner.run(agent, state, { session: openSession() }).catch(() => undefined);
+    expect(await readTexts(otherSession)).toEqual(["secret"]);
+  });
 });

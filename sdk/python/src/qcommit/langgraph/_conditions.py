@@ -10,7 +10,7 @@ from ._chunks import Record
 from ._guard import Dependency, ThreadGuard
 from ._log import UNORDERED_FORMAT_VERSION, ThreadLog
 from ._order import Position, create_position
-from ._overlap import RunClock
+from ._overlap import Creation, RunClock
 from ._reader import ThreadReader, get_delta_channels, get_enclosing_ids, get_written_channels
 from ._run import GraphRun
 
@@ -27,11 +27,12 @@ class NewCheckpoint:
     belongs_to_run: bool
     # The `FOLLOWS_FIELD` of a copied checkpoint.
     follows: Position
+    creation: Creation
 
     def create_order_fields(self, log: ThreadLog, run: GraphRun | None, guard: ThreadGuard, clock: RunClock) -> Record:
         """With `generation`, `successorId` and `formatVersion`, release 0.4.0 reads this order or fails."""
         position, concurrent = self._find_position(log, run, guard), self._find_concurrent(log, run)
-        fields = clock.create_fields(self.checkpoint_id, concurrent)
+        fields = clock.create_fields(self.creation, concurrent)
         fields.update(follows=position[:-1], generation=(run and run.generation) or log.next_generation)
         if "concurrentId" in fields or log.get_checkpoint(self.namespace, self.checkpoint_id):
             return fields

@@ -29,7 +29,7 @@ from ._conditions import NewCheckpoint
 from ._guard import Dependency, ThreadGuard
 from ._log import ThreadLog, create_record, get_key
 from ._order import FOLLOWS_FIELD
-from ._overlap import RunClock
+from ._overlap import Creation, RunClock
 from ._owner import ForeignThreadError
 from ._prune import select_latest_records
 from ._reader import ThreadReader
@@ -134,6 +134,7 @@ class Operations:
         arguments.check_checkpoint(checkpoint)
         arguments.check_mapping("metadata", metadata)
         arguments.check_versions("new_versions", new_versions)
+        creation = Creation(checkpoint["id"])
         channel_values = checkpoint["channel_values"]
         versions = remove_padding({**checkpoint["channel_versions"], **new_versions})
         values = {name: self._serialize(value) for name, value in channel_values.items() if name in new_versions}
@@ -152,6 +153,7 @@ class Operations:
             inherited_channels,
             is_run_config(config),
             follows,
+            creation,
         )
         run = get_run(config, thread_id)
         clock = run.clock if run else RunClock()
@@ -181,7 +183,7 @@ class Operations:
 
         write = ThreadWrite(checkpoint["id"], run, child.get_dependencies, encode_checkpoint, find_missing_history)
         log = await self._append_record(thread_id, write)
-        clock.observe_commit(log.get_checkpoint(namespace, checkpoint["id"]) or {})
+        clock.observe_commit(log.get_checkpoint(namespace, checkpoint["id"]) or {}, creation)
         # If the parent was pruned during a run, the unchanged values must be stored again.
         if not has_inherited_values:
             return await self.put_checkpoint(config, checkpoint, metadata, versions)

@@ -28,25 +28,51 @@ def _get_local_time() -> int:
     return time.time_ns() // 1_000_000
 
 
+def _get_monotonic_time() -> int:
+    return time.monotonic_ns() // 1_000_000
+
+
+class Creation:
+    """When a checkpoint was created. It is measured as its `put` starts, so that a later clock step is harmless."""
+
+    def __init__(self, checkpoint_id: str) -> None:
+        self.checkpoint_id = checkpoint_id
+        self._local_time = _parse_local_time(checkpoint_id)
+        # None if the ID has no time.
+        self.monotonic_time = self._local_time and _get_monotonic_time() - max(0, _get_local_time() - self._local_time)
+
+    def measure_age(self) -> int | None:
+        """The wall clock can step back, and the monotonic one stops while the machine is suspended."""
+        if self._local_time is None or self.monotonic_time is None:
+            return None
+        return max(_get_local_time() - self._local_time, _get_monotonic_time() - self.monotonic_time)
+
+
 class RunClock:
     def __init__(self) -> None:
-        # An upper bound of the leader's clock less the local one, for the checkpoints created before `_offset_time`.
-        self._clock_offset = 0
-        self._offset_time = _UUID_EPOCH
+        # An upper bound of the leader's clock less the monotonic one, and the monotonic time of its measurement.
+        self._clock_bound: tuple[int, int] | None = None
 
-    def observe_commit(self, record: Record) -> None:
+    def observe_commit(self, record: Record, creation: Creation) -> None:
         """Keep one slow commit from changing the order of a backlog of checkpoints."""
-        if "creationTime" in record and (local_time := _parse_local_time(record["checkpointId"])) is not None:
-            self._clock_offset, self._offset_time = record["creationTime"] - local_time, _get_local_time()
+        if "creationTime" in record and creation.monotonic_time is not None:
+            self._clock_bound = record["creationTime"] - creation.monotonic_time, _get_monotonic_time()
 
-    def create_fields(self, checkpoint_id: str, concurrent: Record | None) -> Record:
+    def create_fields(self, creation: Creation, concurrent: Record | None) -> Record:
         fields: Record = {"clockId": _CLOCK_ID}
-        if (local_time := _parse_local_time(checkpoint_id)) is not None:
-            fields["age"] = max(0, _get_local_time() - local_time)
-            if local_time < self._offset_time:
-                fields["creationTime"] = local_time + self._clock_offset
+        estimated_time = math.inf
+        if (age := creation.measure_age()) is not None:
+            fields["age"] = age
+        if self._clock_bound and creation.monotonic_time is not None:
+            offset, bound_time = self._clock_bound
+            estimated_time = creation.monotonic_time + offset
+            if creation.monotonic_time < bound_time:
+                fields["creationTime"] = estimated_time
         if concurrent and concurrent.get("clockId") != _CLOCK_ID:
-            fields["concurrentId"] = concurrent["checkpointId"]
+            # If the IDs and the leader's clock of the run's last commit agree, a later step cannot outvote them.
+            has_lower_id = creation.checkpoint_id < concurrent["checkpointId"]
+            if not (has_lower_id and estimated_time < concurrent.get("creationTime", -math.inf)):
+                fields["concurrentId"] = concurrent["checkpointId"]
         return fields
 
 
