@@ -37,6 +37,7 @@ recovery. Checkpoints therefore record the starts of the last 16 terms, which th
 ## Limits
 
 - That comparison needs a replica of the group on the same node, and covers only the entries that the log knows to be committed.
+  It is omitted for a log with lost records: their terms are unknown, and seed 70480 of `TestRandomFaults` kept such a log without cause.
 - A log whose control file or newest image is destroyed is deleted, because `extract` reads nothing from it.
 - A recovery on a node of release 0.5.0 or earlier starts no history, so only its list of lost nodes protects their logs.
 - The model has deleted replicas, but no recovery, sole voter or copy beside its original. Scenarios of the simulation cover those, and its

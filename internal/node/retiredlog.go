@@ -69,10 +69,11 @@ func (n *Node) classifyRetiredLog(directory string) (kind string, err error) {
 		}
 		stored, err := partition.OpenStoredLog(log)
 		hasLaterCopy := err == nil && isSameCluster && isContinued(clusterMap, store, log, stored.GetLastHash())
-		if hasLaterCopy {
+		if hasLaterCopy && store.LostRecordCount == 0 {
 			hasLaterCopy, err = shard.RunOnLoop(n.ctx, n.host, sched.NoTimeout, func() (bool, error) {
 				replica := n.host.GetGroup(log.ID())
-				return replica == nil || !replica.HasOverwrittenLog(log), nil
+				return replication.ContinuesLog(clusterMap.GetGroup(log.ID()).GetMembership(), log) &&
+					(replica == nil || !replica.HasOverwrittenLog(log)), nil
 			})
 		}
 		switch {
@@ -88,7 +89,7 @@ func (n *Node) classifyRetiredLog(directory string) (kind string, err error) {
 	return flushedLog, nil
 }
 
-// isContinued reports whether each partition up to lastHash for which store has only log continues that log.
+// isContinued reports whether each partition up to lastHash for which store has only log continues its history.
 func isContinued(clusterMap *clustermap.Map, store *logstore.ReadOnlyStore, log *logstore.Group, lastHash uint64) bool {
 	for _, other := range store.Groups() {
 		if other.ID() > log.ID() {
@@ -97,6 +98,6 @@ func isContinued(clusterMap *clustermap.Map, store *logstore.ReadOnlyStore, log 
 	}
 	return !slices.ContainsFunc(clusterMap.GetPartitions(), func(group *clustermap.Group) bool {
 		return group.FirstHash <= lastHash && group.LastHash >= log.ID() &&
-			!replication.ContinuesLog(group.FirstHash, group.Membership, log)
+			!replication.ContinuesHistory(group.Membership, log)
 	})
 }

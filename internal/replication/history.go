@@ -26,16 +26,20 @@ func CompareMemberships(first, second *rpb.Membership) int {
 	return cmp.Or(cmp.Compare(GetHistoryID(first.Term), GetHistoryID(second.Term)), indexOrder)
 }
 
-// ContinuesLog reports whether the history of the committed membership has all committed entries of log, which is that
-// of the same group or of an ancestor. Otherwise log may be their last copy, and must stay unless they are flushed.
-func ContinuesLog(groupID uint64, membership *rpb.Membership, log *logstore.Group) bool {
+// ContinuesLog reports whether the log with the committed membership has all committed entries of log, which is an
+// intact one of the same group. Otherwise log may be their last copy, and must stay unless they are flushed.
+func ContinuesLog(membership *rpb.Membership, log *logstore.Group) bool {
+	return ContinuesHistory(membership, log) &&
+		(membership.GetTerm() == 0 || !contradictsCommittedEntries(log, membership.Term, membership.Index))
+}
+
+// ContinuesHistory is the part of ContinuesLog that concerns recoveries. It also takes the log of an ancestor, and one
+// with lost records, whose terms are unreliable before its end.
+func ContinuesHistory(membership *rpb.Membership, log *logstore.Group) bool {
 	lastIndex, _ := log.LastIndex()    // It returns no error.
 	lastTerm, _ := log.Term(lastIndex) // The log has that index.
-	if lastIndex == 0 || membership.GetTerm() == 0 {
+	if lastIndex == 0 || membership.GetTerm() == 0 || GetHistoryID(lastTerm) == GetHistoryID(membership.Term) {
 		return true
-	}
-	if GetHistoryID(lastTerm) == GetHistoryID(membership.Term) {
-		return groupID != log.ID() || !contradictsCommittedEntries(log, membership.Term, membership.Index)
 	}
 	end := logEnd{lastTerm, lastIndex}.toRejoinLogEnd()
 	return slices.ContainsFunc(membership.RecoveredLogEnds, func(survivor *rpb.EntryPosition) bool {
@@ -51,12 +55,12 @@ func contradictsCommittedEntries(log *logstore.Group, term, index uint64) bool {
 	if index == 0 || index > commitIndex {
 		return index != 0 && term < commitTerm
 	}
-	storedTerm, err := log.Term(index) // The term of a lost record is 0.
-	return term > commitTerm || err == nil && storedTerm != 0 && storedTerm != term
+	storedTerm, err := log.Term(index)
+	return term > commitTerm || err == nil && storedTerm != term
 }
 
-// HasOverwrittenLog reports whether a recent term of this replica has replaced a committed entry of log, which is that
-// of another replica of the group.
+// HasOverwrittenLog reports whether a recent term of this replica has replaced a committed entry of log, which is the
+// intact one of another replica of the group.
 func (g *Group) HasOverwrittenLog(log *logstore.Group) bool {
 	starts := slices.Concat(g.unverifiedQuorumStarts.firstEntries, g.unverifiedQuorumStarts.termStarts)
 	return slices.ContainsFunc(starts, func(start *rpb.EntryPosition) bool {

@@ -65,7 +65,7 @@ func TestMembershipContinuesOnlyLogsThatItsHistoryContains(t *testing.T) {
 		"second recovery": {recoverFrom(
 			&rpb.EntryPosition{Term: 5, Index: 10}, &rpb.EntryPosition{Term: firstRecoveryTerm, Index: 50}), false},
 	} {
-		if actual := ContinuesLog(0, test.membership, log); actual != test.expected {
+		if actual := ContinuesLog(test.membership, log); actual != test.expected {
 			t.Errorf("%s: ContinuesLog = %t, expected %t", name, actual, test.expected)
 		}
 	}

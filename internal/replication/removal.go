@@ -38,7 +38,7 @@ func (g *Group) tryRemove(membership *rpb.Membership) bool {
 		g.isRemovalDeferred = true
 		return false // After ErrRevoked the node keeps its log.
 	}
-	if !ContinuesLog(g.id, membership, g.log) && g.machine.HasUnflushedWrites() {
+	if !ContinuesLog(membership, g.log) && g.machine.HasUnflushedWrites() {
 		end := g.getLogEnd()
 		g.failOnError(fmt.Errorf("%w: it ends at index %d in term %d, and the membership at index %d in term %d "+
 			"does not continue it", ErrDivergedLog, end.index, end.term, membership.Index, membership.Term))

@@ -3,8 +3,10 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,11 +26,11 @@ func (s *scenario) flushAndSettle() {
 	s.sleep(2 * time.Minute)
 }
 
-// damageMarker flips a bit of each copy of value in the WAL.
-func (m *machine) damageMarker(value marker) {
+// damageLog flips a bit in the first occurrence of pattern in each file of the WAL.
+func (m *machine) damageLog(pattern []byte) {
 	for _, name := range slices.DeleteFunc(m.disk.ListFiles(), func(name string) bool { return !isLogFile(name) }) {
 		data, err := disk.ReadFile(m.disk, name)
-		if offset := bytes.Index(data, appendMarker(nil, value)); err == nil && offset >= 0 {
+		if offset := bytes.Index(data, pattern); err == nil && offset >= 0 {
 			err = m.disk.FlipBit(name, 8*uint64(offset))
 		}
 		if err != nil {
@@ -47,7 +49,7 @@ func TestRecoverFromBucketKeepsDamagedLogsWithUnflushedCommits(t *testing.T) {
 		}
 		for index, m := range s.machines {
 			m.mayRetire = true
-			m.damageMarker(damaged)
+			m.damageLog(appendMarker(nil, damaged))
 			releases[index]()
 		}
 		s.sleep(10 * time.Second)
@@ -199,3 +201,36 @@ func TestOnlyUnappliedWritesCountAsUnflushed(t *testing.T) {
 		g.filter = nil
 	})
 }
+
+// The lost record is that of the last committed entry, whose term is then unknown.
+func TestLogWithLostRecordIsDeletedAfterItsReplacement(t *testing.T) {
+	runScenario(t, useExclusions, func(s *scenario) {
+		s.flushAndSettle()
+		g := s.selectGroup(0)
+		lostIndex := g.getLastIndex(s.b)
+		g.filter = func(_, to *machine, message *rpb.RaftMessage) bool {
+			if to == s.b {
+				message.Commit = min(message.Commit, lostIndex)
+			}
+			return true
+		}
+		s.commitToAllSessions()
+		s.sleep(time.Second)
+		// The label of an entry's record has these fields in this order.
+		var label []byte
+		for _, field := range []uint64{s.b.getReplica(0).Log().GetIncarnation(), lostIndex, s.b.getReplica(0).Term()} {
+			label = binary.LittleEndian.AppendUint64(label, field)
+		}
+		release := s.b.holdDown(false)
+		s.b.damageLog(label)
+		s.b.mayRetire, g.filter = true, nil
+		release()
+		g.waitForState("the retirement", func() bool { return !s.b.mayRetire })
+		g.waitForState("the deletion of the retired log", func() bool {
+			return !slices.ContainsFunc(s.b.disk.ListFiles(), func(name string) bool {
+				return strings.Contains(name, "-wal-")
+			})
+		})
+	})
+}
+
