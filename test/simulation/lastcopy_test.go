@@ -233,4 +233,3 @@ func TestLogWithLostRecordIsDeletedAfterItsReplacement(t *testing.T) {
 		})
 	})
 }
-
