@@ -12,5 +12,6 @@
 - **Cost:** those partitions end their writer epochs and their clients reload, also if nothing was lost, which no survivor can know.
   The history checker did not know that, and failed 3 of 500 seeds. The simulated operator now records each such command, which can end a
   session's epoch once and explains nothing else.
-- **Limits:** the right half of a split that no survivor has applied gets no entry. Neither does a replica on release 0.5.0.
+- **Limits:** the right half of a split that no survivor has applied gets no entry. Neither does a replica on release 0.5.0, nor a
+  partition whose lost node starts and retires after a command that was interrupted between the revocation and the entry.
 - **Tests:** `TestRecoverOfWaitingGroupsInvalidatesVersionsOfLostCommits`, `TestRecoverOfGroupsWithLeaderKeepsHistory`.
