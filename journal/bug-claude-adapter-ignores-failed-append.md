@@ -11,7 +11,7 @@
 - **Remaining:** A store cannot fail a query: the batcher ignores both a rejection and a call that never ends. So the turn is
   still lost if the process ends during the outage, or if another worker resumes the session first. Only the application's check
   of `mirror_error` reveals that.
-- **Measured:** The tester's script resumes on another worker as soon as the cluster returns, and still showed the loss in 6 of 7
+- **Measured:** The tester's script resumes on another worker as soon as the cluster returns, and still showed the loss in 7 of 8
   runs. With a pause of 3 s before that query, 3 of 3 runs kept the turn.
 - **Rejected:** An `append` that retries until it succeeds would ignore the client's timeout, and the batcher would still continue
   after 60 s.

@@ -91,3 +91,13 @@ test("does not let a query recreate its deleted session, but accepts an import",
   for (const entry of [createEntry(0), createEntry(1), title]) await store.append(key, [entry]);
   expect(await otherStore.load(key)).toEqual([createEntry(0), createEntry(1), title]);
 });
+
+// A known issue: the Claude Agent SDK ignores the error, and lets its query succeed.
+test.fails("another worker loads a failed batch before its retry", async () => {
+  const { client, key, store, otherStore, endOutage } = await startOutage();
+  await store.append(key, [createEntry(1)]).catch(() => undefined);
+  const entries = await otherStore.load(key);
+  client.close();
+  endOutage();
+  expect(entries).toEqual([createEntry(0), createEntry(1)]);
+});
