@@ -81,12 +81,3 @@ func (c *credentialsCache) markRefused() {
 	defer c.mutex.Unlock()
 	c.isRefused = true
 }
-
-// isCredentialsRefusal reports whether newer credentials could resolve err.
-func isCredentialsRefusal(err error) bool {
-	switch getErrorCode(err) {
-	case "ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch":
-		return true
-	}
-	return false
-}

@@ -28,7 +28,7 @@ func WithUnknownOutcomeHandler(ctx context.Context, handler func()) context.Cont
 
 func reportFailedAttempt(ctx context.Context, err error) {
 	handler, hasHandler := ctx.Value(unknownOutcomeKey{}).(func())
-	if hasHandler && !IsRefusal(err) && getErrorCode(err) != "SlowDown" {
+	if hasHandler && !IsRefusal(err) && !isThrottling(err) {
 		handler()
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -44,6 +45,8 @@ type objectStore struct {
 	// uploadBytesPerSecond, unless 0, is shared equally by the uploadCount PUTs in progress.
 	uploadBytesPerSecond float64
 	uploadCount          int
+	// readLimit and writeLimit throttle the calls of all processes together.
+	readLimit, writeLimit callLimit
 	// pendingCounts holds, by key, the calls that have yet to take effect.
 	pendingCounts map[string]int
 	// latePuts holds the PUTs that take effect after their failure, and when they do.
@@ -74,6 +77,9 @@ type storeClient struct {
 func (c *storeClient) runCall(ctx context.Context, method, key string, effect func(context.Context) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if c.getCallLimit(method).shouldThrottle(c.scheduler.Elapsed()) {
+		return cmp.Or(sched.Sleep(ctx, c.runtime, c.latency), errSlowDown)
 	}
 	outcome, result := c.drawOutcome(storeCall{c.address, method, key}), sched.NewFuture[struct{}](c.runtime)
 	var effectErr error

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -36,6 +37,9 @@ func (s *Service) compareWithBucket(ctx context.Context, lineage bucket.Lineage,
 	// rarely finish on a store that fails often.
 	store := &bucket.RetryingStore{
 		Store: s.node.Store, Runtime: s.node.Runtime, Timeout: timeouts.BucketCheck, OnOutage: func(error) {},
+	}
+	if isLeader {
+		ctx = objstore.WithPriority(ctx, objstore.FlushPriority)
 	}
 	var gap string
 	stored, err := bucket.LoadManifestsSince(ctx, store, lineage[0])

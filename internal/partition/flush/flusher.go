@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/node/buffer"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/partition/replica"
 	"github.com/qcommit/qcommit/internal/shard"
@@ -83,7 +84,7 @@ type flusher struct {
 }
 
 func (r *Replica) newFlushTerm(writer Writer) flushTerm {
-	ctx, cancel := context.WithCancel(r.state.Node.Context)
+	ctx, cancel := context.WithCancel(objstore.WithPriority(r.state.Node.Context, objstore.FlushPriority))
 	keys := tree.NewKeyAllocator(r.state.Manifest, r.state.Group.Term())
 	keys.StartAt(r.state.Node.Runtime.Now())
 	keys.StartAfter(r.lastKeys)

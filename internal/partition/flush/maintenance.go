@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/shard"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
@@ -39,7 +40,7 @@ func (t *maintenance) startTasks() {
 	t.isStarted = true
 	t.node.StartTask(func() {
 		for t.ctx.Err() == nil {
-			ctx, settings := t.node.Settings.Watch(t.ctx)
+			ctx, settings := t.node.Settings.Watch(objstore.WithPriority(t.ctx, objstore.BackgroundPriority))
 			if settings.Retention > 0 {
 				t.node.StartTask(func() { t.enforceRetention(ctx, settings) })
 			}

@@ -41,6 +41,8 @@ const (
 	maxYieldTime = 2 * time.Minute
 	// maxRetryDelay bounds the delay after a failed step, which doubles with each failure.
 	maxRetryDelay = 8 * time.Second
+	// callRetryTimeout is the longest outage through which a merge keeps its progress, and so its memory and its tree.
+	callRetryTimeout = time.Minute
 )
 
 // Partition is the leader of a partition. Its methods fail when the leadership or the range ends.
@@ -368,7 +370,8 @@ func (m *Maintainer) mergeRuns(
 		return nil, err
 	}
 	input.Rewritten = selectRewrittenObjects(input.Manifest, *selected, input.Objects)
-	edit, err := m.options.Trees.MergeRuns(m.withRate(ctx, transferPaceFactor*rate), job, input)
+	mergeContext := objstore.WithRetryTimeout(ctx, min(callRetryTimeout, m.options.schedule.MaxPause))
+	edit, err := m.options.Trees.MergeRuns(m.withRate(mergeContext, transferPaceFactor*rate), job, input)
 	if err == nil || ctx.Err() != nil {
 		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)
 	}
