@@ -16,6 +16,9 @@ const (
 	maxThrottledCount = 16
 )
 
+// errKeyLimited ends a call without a change of the rate.
+var errKeyLimited error = permanentError{errors.New("the store limits the writes to the key")}
+
 // Priority orders the calls that wait for a store from NewLimitedStore.
 type Priority int
 
@@ -63,12 +66,16 @@ type limitedStore struct {
 	store         Store
 	runtime       sched.Runtime
 	reads, writes *rateLimiter
+	keys          keyLimiter
 }
 
 // NewLimitedStore returns a view of store that lowers its rate of calls while store throttles them. A throttled call
 // waits for another turn, so throttling delays calls and does not fail them while store accepts any.
 func NewLimitedStore(store Store, runtime sched.Runtime) Store {
-	return &limitedStore{store: store, runtime: runtime, reads: newRateLimiter(runtime), writes: newRateLimiter(runtime)}
+	return &limitedStore{
+		store: store, runtime: runtime, reads: newRateLimiter(runtime), writes: newRateLimiter(runtime),
+		keys: keyLimiter{writableAt: map[string]time.Duration{}},
+	}
 }
 
 // isAnswer reports whether err is the result of a request that the store has executed.
@@ -120,7 +127,22 @@ func (s *limitedStore) runUntilAccepted(
 
 // Put implements Store.
 func (s *limitedStore) Put(ctx context.Context, key string, data []byte) error {
-	return s.runCall(ctx, s.writes, func(ctx context.Context) error { return s.store.Put(ctx, key, data) })
+	for {
+		if delay := s.keys.getDelay(key, s.runtime.Elapsed()); delay > 0 && sched.Sleep(ctx, s.runtime, delay) != nil {
+			return ctx.Err()
+		}
+		err := s.runCall(ctx, s.writes, func(ctx context.Context) error {
+			startTime := s.runtime.Elapsed()
+			err := s.store.Put(ctx, key, data)
+			if s.keys.recordResult(key, startTime, s.runtime.Elapsed(), err) {
+				return errKeyLimited
+			}
+			return err
+		})
+		if !errors.Is(err, errKeyLimited) {
+			return err
+		}
+	}
 }
 
 // Get implements Store.

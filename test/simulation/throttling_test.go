@@ -3,8 +3,11 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func (l *steadyLoad) getHighestFill() (fill float64) {
@@ -52,9 +55,34 @@ func TestFlushesUseTheCallsThatAThrottlingStorePermits(t *testing.T) {
 	for _, method := range []string{"get", "put"} {
 		for _, share := range []float64{0.2, 0.6} {
 			t.Run(fmt.Sprintf("%s/%v", method, share), func(t *testing.T) {
-				runConfiguredLoad(t, func(s *settings) { s.BufferLimit, s.MemtableSize = 8<<20, 64<<10 },
+				runConfiguredLoad(t, func(s *settings) { s.BufferLimit, s.MemtableSize = 16<<20, 64<<10 },
 					func(l *steadyLoad) { l.requireProportionalProgress(t, method, share) })
 			})
 		}
 	}
+}
+
+// A merge that started again after a failed call would never end, because each of its GETs fails once.
+func TestErasureKeepsItsProgressThroughFailedCalls(t *testing.T) {
+	runConfiguredLoad(t, useLargeBuffer, func(l *steadyLoad) {
+		s := &scenario{client: l.newClient()}
+		s.timeout = time.Second
+		deletion := s.createTransientSession()
+		l.runFor(2 * time.Second)
+		s.waitUntil("a flush", func() error { return s.flushSessions("", 1) })
+		oldKeys, failureTimes := s.listKeys(format.ObjectPrefix), map[string]time.Duration{}
+		l.store.intercept = func(call storeCall) storeOutcome {
+			if call.method != "get" || !strings.HasSuffix(call.key, ".data") || !slices.Contains(oldKeys, call.key) {
+				return storeOutcome{}
+			}
+			isRetry := l.store.scheduler.Elapsed()-failureTimes[call.key] < 500*time.Millisecond
+			if !isRetry {
+				failureTimes[call.key] = l.store.scheduler.Elapsed()
+			}
+			return storeOutcome{isFailure: !isRetry}
+		}
+		s.requireWrite(deletion)
+		l.sleep(l.settings.EraseDeadline + time.Second)
+		s.checkEraseDeadline(s.collectRemovals())
+	})
 }
