@@ -113,6 +113,44 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 	})
 }
 
+func TestMergeStreamsTheRequestsOfOneSession(t *testing.T) {
+	const runCount, requestCount, digestFactor = 8, 150_000, 0x9e3779b97f4a7c15
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		// The requests of recent flushes also enter a filter, whose memory the size of a memtable bounds.
+		c.AdjustRun = func(run *formatpb.Run) { run.FlushCount = 1000 }
+		for run := range uint64(runCount) {
+			session := format.SessionRequests{SessionHash: 1}
+			for index := run * requestCount; index < (run+1)*requestCount; index++ {
+				messages := format.IndexRange{First: index, Next: index + 1}
+				session.Requests = append(session.Requests, format.Request{Digest: index * digestFactor, Messages: messages})
+			}
+			flushRequests(c, session)
+		}
+		flushRequests(c, format.SessionRequests{
+			SessionHash: 1, Removal: format.Removal{Time: day, Kept: format.IndexRange{First: 1000, Next: math.MaxInt64}},
+		})
+		var largestStep int64
+		current, job := acquireTree(c), c.Partitions[0].GetKeyAllocator().BeginJob()
+		defer current.Release()
+		defer job.End()
+		edit, err := c.Trees.MergeRuns(context.Background(), job, tree.MergeInput{
+			Manifest: current.Manifest(), Runs: current.GetRuns(), Objects: make([][]format.Object, runCount+1),
+			IncludesOldestRun: true, Now: 40 * day,
+			Pace: func(size int64) error { largestStep = max(largestStep, size); return nil },
+		})
+		c.Check(err)
+		c.Check(c.Partitions[0].CommitEdit(context.Background(), edit))
+		if largestStep > 1<<20 {
+			t.Errorf("one step of the merge holds %d bytes of requests, expected at most 1 MiB", largestStep)
+		}
+		for index := uint64(0); index < runCount*requestCount; index += 97 {
+			if isFound := findRequest(c, 1, index*digestFactor); isFound != (index >= 1000) {
+				t.Fatalf("request %d is remembered: %t; expected those from 1000 on", index, isFound)
+			}
+		}
+	})
+}
+
 func TestMergeAfterSplitDropsRequestsOfOtherHalf(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		const lastLeftHash = math.MaxUint64 / 2

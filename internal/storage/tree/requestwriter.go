@@ -11,7 +11,8 @@ import (
 // requestsPerValue bounds the requests that one lookup decodes in each run.
 const requestsPerValue = 32
 
-// addRequests appends a session, whose hash exceeds all earlier ones, to the request and removal tables.
+// addRequests appends a session, whose hash exceeds all earlier ones, to the request and removal tables. Further calls
+// can continue the session with higher digests, if only one of the calls has its removal.
 func (w *runWriter) addRequests(session format.SessionRequests) {
 	var key [format.RequestKeySize]byte
 	hash := session.SessionHash
