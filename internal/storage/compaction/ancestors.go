@@ -279,18 +279,9 @@ func (s *supersededRanges) confirmReplacements(ctx context.Context, manifests []
 	})
 	causes := make([]error, len(unchecked))
 	if err := sched.RunConcurrently(s.options.Runtime, successorCheckCount, len(unchecked), func(index int) error {
-		manifest := unchecked[index]
-		damaged, err := bucket.FindDamagedReplacements(ctx, s.options.Runtime, s.options.Store, manifest, nil)
-		switch {
-		case tree.IsDamage(err):
-			key := format.GetManifestID(manifest).GetKey()
-			causes[index] = fmt.Errorf("confirm the replacements of %s: %w", key, err)
-		case err != nil:
-			return err
-		case len(damaged) > 0:
-			causes[index] = newRetentionError(damaged[0].Key, errAwaitsRepair)
-		}
-		return nil
+		var err error
+		causes[index], err = s.findRetentionCause(ctx, unchecked[index], maxReloadCount)
+		return err
 	}); err != nil {
 		return false, err
 	}
@@ -300,4 +291,37 @@ func (s *supersededRanges) confirmReplacements(ctx context.Context, manifests []
 	}
 	isIncomplete := func(manifest *format.Manifest) bool { return !s.isComplete[format.GetManifestID(manifest)] }
 	return !slices.ContainsFunc(manifests, isIncomplete), nil
+}
+
+// findRetentionCause returns nil if the unconfirmed replacements of manifest are intact. Its partition may have
+// replaced and collected them during the search, so the newest manifests decide after a failure.
+func (s *supersededRanges) findRetentionCause(
+	ctx context.Context, manifest *format.Manifest, reloadCount int,
+) (cause, err error) {
+	id := format.GetManifestID(manifest)
+	damaged, err := bucket.FindDamagedReplacements(ctx, s.options.Runtime, s.options.Store, manifest, nil)
+	switch {
+	case tree.IsDamage(err):
+		cause = fmt.Errorf("confirm the replacements of %s: %w", id.GetKey(), err)
+	case err != nil || len(damaged) == 0:
+		return nil, err
+	default:
+		cause = newRetentionError(damaged[0].Key, errAwaitsRepair)
+	}
+	if reloadCount == 0 {
+		return cause, nil
+	}
+	state, err := bucket.LoadRangeState(ctx, s.options.Store, id.Range)
+	isNoSuccessor := func(newest *format.Manifest) bool {
+		return newest.Generation != id.Generation || newest.LogIndex <= id.LogIndex
+	}
+	if err != nil || state.HasDerivedManifest || slices.ContainsFunc(state.Manifests, isNoSuccessor) {
+		return cause, err
+	}
+	for _, newest := range state.Manifests {
+		if cause, err := s.findRetentionCause(ctx, newest, reloadCount-1); cause != nil || err != nil {
+			return cause, err
+		}
+	}
+	return nil, nil
 }

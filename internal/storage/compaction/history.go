@@ -15,11 +15,19 @@ const minObjectLimit = 16
 // maintainer, and frequent ones would postpone forever whatever it timed by itself. A History is safe
 // for concurrent use, and keeps a small entry for each partition that the node has led.
 type History struct {
-	mutex sync.Mutex // guards both maps and their values
+	mutex sync.Mutex // guards the maps and their values
 	// inheritedAt holds, by the range of an ancestor, when a run that needs its objects was first seen.
 	inheritedAt map[keyspace.Range]time.Duration
 	// partitions is indexed by first hash, so a left half continues the entry of its parent.
 	partitions map[uint64]*partitionHistory
+	// sharedDamage describes the last manifest that was read of each range that shares objects with those partitions.
+	sharedDamage map[keyspace.Range]sharedDamage
+}
+
+// sharedDamage is format.ListDamagedSharedObjects of one manifest. It is immutable.
+type sharedDamage struct {
+	manifestID format.ManifestID
+	objectIDs  []format.ObjectID
 }
 
 type periodicWork int
@@ -41,7 +49,22 @@ type partitionHistory struct {
 
 // NewHistory returns an empty History.
 func NewHistory() *History {
-	return &History{inheritedAt: map[keyspace.Range]time.Duration{}, partitions: map[uint64]*partitionHistory{}}
+	return &History{
+		inheritedAt: map[keyspace.Range]time.Duration{}, partitions: map[uint64]*partitionHistory{},
+		sharedDamage: map[keyspace.Range]sharedDamage{},
+	}
+}
+
+func (h *History) getSharedDamage(hashRange keyspace.Range) sharedDamage {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.sharedDamage[hashRange]
+}
+
+func (h *History) setSharedDamage(damage sharedDamage) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.sharedDamage[damage.manifestID.Range] = damage
 }
 
 func (h *History) getPartitionLocked(manifest *format.Manifest) *partitionHistory {
