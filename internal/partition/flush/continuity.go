@@ -159,8 +159,8 @@ func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID, c
 			}
 		}
 	})
-	return fmt.Errorf("%w: it has neither %s nor a later manifest together with its newest index file or its copy",
-		errBucketOutdated, id.GetKey())
+	return fmt.Errorf("%w: it has neither %s nor a later manifest together with its newest index file or its copy; "+
+		"see \"Old bucket\" in the runbook", errBucketOutdated, id.GetKey())
 }
 
 // retryBucketCheck repeats a failed check, because an error makes the caller repeat its upload or merge.

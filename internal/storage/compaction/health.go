@@ -29,6 +29,8 @@ type Health struct {
 
 // task is the state of one repeated step of a Maintainer.
 type task struct {
+	// releaseTree lets the running step release its tree before it returns.
+	releaseTree func()
 	// isDue, unless nil, is checked first, because each request for a tree wakes an idle event loop.
 	isDue        func() bool
 	failureCount int

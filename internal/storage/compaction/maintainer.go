@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -148,11 +149,15 @@ func (m *Maintainer) Run(ctx context.Context) {
 	tasks.Go(func() error { return m.repeat(ctx, "compaction", &m.compactionTask, m.compact) })
 	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", &m.collectionTask, m.collector.collect) })
 	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, m.collector.searchOrphans) })
-	tasks.Go(func() error { return m.repeat(ctx, "scrub", &m.scanTask, m.scrubber.Scan) })
+	tasks.Go(func() error { return m.repeat(ctx, "scrub", &m.scanTask, m.scanTree) })
 	tasks.Go(func() error { return m.repeat(ctx, "inspection of damage", &m.inspectionTask, m.scrubber.Inspect) })
 	m.sharingTask.isDue = m.isSharingCheckDue
 	tasks.Go(func() error { return m.repeat(ctx, "search for shared damage", &m.sharingTask, m.findSharedDamage) })
 	_ = tasks.Wait() // All end with the error of ctx.
+}
+
+func (m *Maintainer) scanTree(ctx context.Context, current *tree.Tree) error {
+	return m.scrubber.Scan(ctx, current, m.scanTask.releaseTree)
 }
 
 func (m *Maintainer) getPollInterval() time.Duration {
@@ -185,8 +190,9 @@ func (m *Maintainer) repeat(
 		}
 		current, err := m.partition.AcquireTree(ctx)
 		if err == nil {
+			state.releaseTree = sync.OnceFunc(current.Release)
 			err = step(ctx, current)
-			current.Release()
+			state.releaseTree()
 		}
 		if err != nil && state.failureCount == 0 && ctx.Err() == nil {
 			m.options.Logger.Warn("background work failed and will be retried", "work", name, "error", err)
@@ -361,7 +367,8 @@ func (m *Maintainer) mergeRuns(
 		IncludesOldestRun:  selected.start == 0 && !awaitsPurge,
 		AreOlderRunsPurged: selected.start == 0 || selected.areOlderRunsPurged,
 		NeedsPurges:        selected.needsPurges, NewerRuns: selected.newerRuns,
-		Encrypts: m.usesEncryption(current.Manifest()), SegmentLimit: selected.getSegmentLimit(),
+		KeepsTombstones: !selected.isErasure,
+		Encrypts:        m.usesEncryption(current.Manifest()), SegmentLimit: selected.getSegmentLimit(),
 		Now: expiryTime.UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
 		IsUrgent: selected.isErasure && !m.options.IsFlushLate(), KeepsUnusedObjects: selected.keepsUnusedObjects,
 	}

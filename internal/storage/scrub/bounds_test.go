@@ -38,7 +38,7 @@ func TestStepEndsAtEachOfItsLimits(t *testing.T) {
 			current := c.flushRun(test.objectSize, 10*test.expectedCount, test.messageSize)
 			defer current.Release()
 			ctx, position := context.Background(), scanPosition{}
-			heapcap.Run(t, 48<<20, func() { c.Check(c.scrubber.checkSessions(ctx, current, &position)) })
+			heapcap.Run(t, 48<<20, func() { c.Check(c.scrubber.checkSessions(ctx, current, func() {}, &position)) })
 			if expectedID := formatSessionID(test.expectedCount - 1); position.afterSessionID != expectedID {
 				t.Errorf("%s: the step ends with %q, expected %q", limit, position.afterSessionID, expectedID)
 			}

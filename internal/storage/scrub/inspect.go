@@ -112,13 +112,13 @@ func (s *Scrubber) checkSuspectSessions(ctx context.Context, current *tree.Tree)
 	for _, sessionID := range sessionIDs {
 		session := tree.NewSessionIterator(search.runs, keyspace.GetRange(current.Manifest()), sessionID)
 		if session.Next() && session.ID == sessionID {
-			session.Err = search.addSession(ctx, session)
+			session.Err = search.addSession(session)
 		}
 		if session.Err != nil {
 			return session.Err
 		}
 	}
-	return search.loader.Run(ctx)
+	return search.checkExtents(ctx)
 }
 
 // findDamage returns errOutdated if the inspection must be repeated.
@@ -241,7 +241,7 @@ func (i *inspection) checkRuns(
 			}
 			recordResult := func(isIntact bool) { record(sessionID, object, isIntact) }
 			if object.exists && !object.isUnreadable {
-				queueCheck(loader, object.key, sessions, extent.Extent, recordResult)
+				queueCheck(loader, newSessionExtent(object.key, sessions, extent.Extent), recordResult)
 			} else {
 				loader.AddStep(func() error { recordResult(false); return nil })
 			}

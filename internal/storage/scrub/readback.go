@@ -98,7 +98,9 @@ func (r *readBack) skipOldObjects(current *tree.Tree, now time.Duration) error {
 }
 
 // readNewObjects takes one step of the read-back, within one run.
-func (s *Scrubber) readNewObjects(ctx context.Context, current *tree.Tree, r *readBack) (err error) {
+func (s *Scrubber) readNewObjects(
+	ctx context.Context, current *tree.Tree, releaseTree func(), r *readBack,
+) (err error) {
 	runs := current.Manifest().Runs
 	r.stepAt = s.options.Runtime.Elapsed()
 	if r.objects == nil {
@@ -120,7 +122,7 @@ func (s *Scrubber) readNewObjects(ctx context.Context, current *tree.Tree, r *re
 		}
 	}
 	if len(r.isNewRow) > 0 {
-		if hasMore, err := s.readNewExtents(ctx, current, runIndex, r); hasMore || err != nil {
+		if hasMore, err := s.readNewExtents(ctx, current, releaseTree, runIndex, r); hasMore || err != nil {
 			return err
 		}
 	}
@@ -143,10 +145,8 @@ func (r *readBack) startRun(run tree.RunReader) error {
 }
 
 func (s *Scrubber) readNewExtents(
-	ctx context.Context, current *tree.Tree, runIndex int, r *readBack,
+	ctx context.Context, current *tree.Tree, releaseTree func(), runIndex int, r *readBack,
 ) (hasMore bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	// pacing.ScanRate is below the rate at which a busy node writes.
 	search := s.newSuspectSearch(current, s.inspectionStore)
 	search.runs = search.runs[runIndex : runIndex+1]
@@ -154,7 +154,7 @@ func (s *Scrubber) readNewExtents(
 	isOld := func(extent tree.RunExtent) bool { return !r.isNewRow[extent.ObjectIndex] }
 	for count := 1; !hasMore && sessions.Next(); count++ {
 		r.afterSessionID, sessions.Extents = sessions.ID, slices.DeleteFunc(sessions.Extents, isOld)
-		if err := search.addSession(ctx, sessions); err != nil {
+		if err := search.addSession(sessions); err != nil {
 			return false, err
 		}
 		hasMore = search.isStepComplete(count)
@@ -162,5 +162,6 @@ func (s *Scrubber) readNewExtents(
 	if sessions.Err != nil {
 		return false, sessions.Err
 	}
-	return hasMore, search.loader.Run(ctx)
+	releaseTree()
+	return hasMore, search.checkExtents(ctx)
 }

@@ -27,7 +27,7 @@ const (
 	// The pause after a pass is pauseFactor times the time that its bytes take at pacing.ScanRate.
 	pauseFactor = 100
 	maxPause    = 7 * 24 * time.Hour
-	// A step holds a tree, so it ends after the session or index part that reaches one of these limits.
+	// A step ends after the session or index part that reaches one of these limits.
 	stepSize         = 16 << 20
 	stepObjectCount  = 256
 	stepSessionCount = 16 << 10
@@ -63,8 +63,9 @@ func getIndexParts(manifest *format.Manifest) map[string]indexPart {
 	return parts
 }
 
-// Scan takes one bounded step of the search for suspects, if one is due.
-func (s *Scrubber) Scan(ctx context.Context, current *tree.Tree) (err error) {
+// Scan takes one bounded step of the search for suspects, if one is due. The GETs of a step can wait for minutes,
+// and the files of current may hold erased data, so it calls releaseTree before them and no longer reads current.
+func (s *Scrubber) Scan(ctx context.Context, current *tree.Tree, releaseTree func()) (err error) {
 	state, now := s.getState(current.Manifest()), s.options.Runtime.Elapsed()
 	if state.position.Load() == nil {
 		state.position.Store(s.newPosition(current.Manifest()))
@@ -79,13 +80,14 @@ func (s *Scrubber) Scan(ctx context.Context, current *tree.Tree) (err error) {
 	case now >= position.nextListingAt:
 		err = s.checkListing(ctx, current, &position)
 	case now >= position.readBack.nextRoundAt:
-		err = s.readNewObjects(ctx, current, &position.readBack)
+		err = s.readNewObjects(ctx, current, releaseTree, &position.readBack)
 	case now < position.nextPassAt:
 		return nil
 	case !position.isIndexChecked:
+		releaseTree()
 		err = s.checkIndexParts(ctx, current.Manifest(), &position)
 	default:
-		err = s.checkSessions(ctx, current, &position)
+		err = s.checkSessions(ctx, current, releaseTree, &position)
 	}
 	if err == nil {
 		state.position.Store(&position)
@@ -183,27 +185,27 @@ func (s *Scrubber) checkIndexParts(ctx context.Context, manifest *format.Manifes
 	return nil
 }
 
-func (s *Scrubber) checkSessions(ctx context.Context, current *tree.Tree, position *scanPosition) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (s *Scrubber) checkSessions(
+	ctx context.Context, current *tree.Tree, releaseTree func(), position *scanPosition,
+) error {
 	manifest, runs := current.Manifest(), current.GetRuns()
 	search := s.newSuspectSearch(current, s.scanStore)
 	sessions := tree.NewSessionIterator(runs, keyspace.GetRange(manifest), position.afterSessionID+"\x00")
-	for count := 1; sessions.Next(); count++ {
+	hasMore := false
+	for count := 1; !hasMore && sessions.Next(); count++ {
 		position.afterSessionID = sessions.ID
 		if position.skipCount > 0 {
 			position.skipCount--
-		} else if err := search.addSession(ctx, sessions); err != nil {
+		} else if err := search.addSession(sessions); err != nil {
 			return err
 		}
-		if search.isStepComplete(count) {
-			return search.loader.Run(ctx)
-		}
+		hasMore = search.isStepComplete(count)
 	}
 	if sessions.Err != nil {
 		return sessions.Err
 	}
-	if err := search.loader.Run(ctx); err != nil {
+	releaseTree()
+	if err := search.checkExtents(ctx); hasMore || err != nil {
 		return err
 	}
 	next := scanPosition{
@@ -227,11 +229,24 @@ type objectPosition struct {
 
 // suspectSearch reads the extents of sessions, and makes the object of each damaged one a suspect.
 type suspectSearch struct {
-	state  *partitionState
-	runs   []tree.RunReader
-	loader *tree.Loader
-	keys   map[objectPosition]string
-	size   int64
+	state   *partitionState
+	runs    []tree.RunReader
+	loader  *tree.Loader
+	keys    map[objectPosition]string
+	size    int64
+	extents []sessionExtent
+}
+
+// sessionExtent has what the check of an extent needs from the index.
+type sessionExtent struct {
+	key         string
+	extent      format.Extent
+	sessionHash keyspace.SessionHash
+	trimIndex   uint64
+}
+
+func newSessionExtent(key string, session *tree.SessionIterator, extent format.Extent) sessionExtent {
+	return sessionExtent{key: key, extent: extent, sessionHash: session.Hash, trimIndex: session.Head.FirstIndex}
 }
 
 func (s *Scrubber) newSuspectSearch(current *tree.Tree, store objstore.Store) *suspectSearch {
@@ -246,7 +261,7 @@ func (s *suspectSearch) isStepComplete(sessionCount int) bool {
 	return sessionCount == stepSessionCount || s.size >= stepSize || len(s.keys) >= stepObjectCount
 }
 
-func (s *suspectSearch) addSession(ctx context.Context, session *tree.SessionIterator) error {
+func (s *suspectSearch) addSession(session *tree.SessionIterator) error {
 	for _, extent := range session.Extents {
 		position := objectPosition{extent.RunIndex, extent.ObjectIndex}
 		key := s.keys[position]
@@ -259,26 +274,33 @@ func (s *suspectSearch) addSession(ctx context.Context, session *tree.SessionIte
 			s.keys[position] = key
 		}
 		s.size += extent.Length
-		queueCheck(s.loader, key, session, extent.Extent, func(isIntact bool) {
+		s.extents = append(s.extents, newSessionExtent(key, session, extent.Extent))
+	}
+	return nil
+}
+
+// checkExtents reads the extents of the added sessions, and no index file.
+func (s *suspectSearch) checkExtents(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, added := range s.extents {
+		queueCheck(s.loader, added, func(isIntact bool) {
 			if !isIntact {
-				s.state.addSuspects(key)
+				s.state.addSuspects(added.key)
 			}
 		})
 		if err := s.loader.RunIfFull(ctx); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.loader.Run(ctx)
 }
 
-// queueCheck decodes an extent of the current session as a merge does, so that both reach the same result.
-func queueCheck(
-	loader *tree.Loader, key string, session *tree.SessionIterator, extent format.Extent, onResult func(isIntact bool),
-) {
-	hash, trimIndex := session.Hash, session.Head.FirstIndex
-	loader.AddExtent(key, extent, func(data []byte, damage error) error {
+// queueCheck decodes an extent as a merge does, so that both reach the same result.
+func queueCheck(loader *tree.Loader, target sessionExtent, onResult func(isIntact bool)) {
+	loader.AddExtent(target.key, target.extent, func(data []byte, damage error) error {
 		if damage == nil {
-			_, damage = format.DecodeLiveCommits(nil, data, extent, hash, trimIndex)
+			_, damage = format.DecodeLiveCommits(nil, data, target.extent, target.sessionHash, target.trimIndex)
 		}
 		onResult(damage == nil)
 		return nil

@@ -54,7 +54,7 @@ func (c *testCluster) flushSessions(count, size int) {
 
 func (c *testCluster) scrubTree(current *tree.Tree, duration time.Duration) {
 	for end := c.Runtime.Elapsed() + duration; c.Runtime.Elapsed() < end; c.AdvanceTime(time.Second) {
-		c.Check(c.scrubber.Scan(context.Background(), current))
+		c.Check(c.scrubber.Scan(context.Background(), current, func() {}))
 		c.Check(c.scrubber.Inspect(context.Background(), current))
 	}
 }

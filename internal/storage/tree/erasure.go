@@ -28,7 +28,7 @@ func (s *IndexStore) IsEmpty() bool {
 }
 
 // Retire releases a tree that its partition has replaced. Its remaining readers no longer keep its files
-// in the directory, so that a slow one cannot delay an erasure. They continue with the open handles.
+// in the directory. They continue with the open handles, and GetErasedUntil waits for them.
 func (t *Tree) Retire() {
 	t.isRetired.Store(true)
 	t.store.countRetiredReferences(t.files, 1)
@@ -52,8 +52,22 @@ func (s *IndexStore) expireFileLocked(file *localFile) bool {
 	if file.referenceCount > file.retiredReferenceCount || file.expiresAt > s.options.Runtime.Elapsed() {
 		return false
 	}
-	file.isUnlinked.Store(true)
+	if !file.isUnlinked.Swap(true) {
+		file.erasedUntil = s.GetErasedUntil()
+	}
 	return true
+}
+
+// advanceErasedUntil stops before each file that has left the directory but is still open, and so still on the disk.
+func (s *IndexStore) advanceErasedUntil(erasedUntil time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.files {
+		if file.isUnlinked.Load() && file.referenceCount > 0 {
+			erasedUntil = min(erasedUntil, file.erasedUntil)
+		}
+	}
+	s.erasedUntil.Store(int64(erasedUntil))
 }
 
 // pinHandle lets the readers of retired trees continue after f, which may be nil, has left the directory.

@@ -54,6 +54,8 @@ type localFile struct {
 	retiredReferenceCount int
 	// isUnlinked marks a file that is still open but has left the directory.
 	isUnlinked atomic.Bool
+	// erasedUntil is the result of GetErasedUntil when isUnlinked was set. The store's mutex guards it.
+	erasedUntil time.Duration
 }
 
 // fileContent is on the disk or, if that has refused it, only in the bucket. A node with a full disk

@@ -35,6 +35,9 @@ type MergeInput struct {
 	// Either of these permits dropping tombstones. With the first, the runs must hold all messages of their
 	// sessions. The second means that NeedsPurge is false for every older run.
 	IncludesOldestRun, AreOlderRunsPurged bool
+	// KeepsTombstones leaves the tombstones to the erasure that their removal time schedules. Until then, the watches of
+	// a prefix learn of the deletes.
+	KeepsTombstones bool
 	// NeedsPurges marks the output as a run whose removals are to be purged from older runs.
 	NeedsPurges bool
 	// NewerRuns is empty, or holds the removals of which the only input run is purged.
@@ -105,6 +108,8 @@ type merger struct {
 	reclaimableBytes int64
 	// droppedDeleteVersion is the highest version of the tombstones that the output omits.
 	droppedDeleteVersion uint64
+	// hasKeptTombstone is true if only KeepsTombstones has left a tombstone in the output.
+	hasKeptTombstone bool
 	// copiedBytes is the size of the input extents that the merge has written again.
 	copiedBytes int64
 
@@ -149,8 +154,7 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 	sessions := NewSessionIterator(input.Runs, keyspace.GetRange(input.Manifest), "")
 	sessions.newer = NewSessionIterator(input.NewerRuns, keyspace.GetRange(input.Manifest), "")
 	for sessions.Next() {
-		if sessions.Head.IsDeleted && m.completesRemovals() {
-			m.droppedDeleteVersion = max(m.droppedDeleteVersion, sessions.Head.Version)
+		if sessions.Head.IsDeleted && m.dropTombstone(sessions.Head.Version) {
 			continue
 		}
 		// The inputs are deleted afterwards, so a gap must stop the merge.
@@ -187,6 +191,19 @@ func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) 
 		return nil, err
 	}
 	return edit, nil
+}
+
+// dropTombstone reports whether the output omits the tombstone with version.
+func (m *merger) dropTombstone(version uint64) bool {
+	if !m.completesRemovals() {
+		return false
+	}
+	if m.hasKeptTombstone || m.KeepsTombstones && m.getOldestRemovalTime() != 0 {
+		m.hasKeptTombstone = true
+		return false
+	}
+	m.droppedDeleteVersion = max(m.droppedDeleteVersion, version)
+	return true
 }
 
 func (m *merger) queueSession(ctx context.Context, sessions *SessionIterator) error {
@@ -396,7 +413,7 @@ func (m *merger) describeOutput(run *formatpb.Run) {
 	if m.completesRemovals() {
 		hasGarbage := func(object format.Object) bool { return object.HasGarbage && m.damaged[object.ID] == nil }
 		run.IsErasureIncomplete = m.hasExposedKey || slices.ContainsFunc(m.writer.objects, hasGarbage)
-		if !run.IsErasureIncomplete {
+		if !run.IsErasureIncomplete && !m.hasKeptTombstone {
 			run.OldestRemovalTime = 0
 		}
 	}

@@ -266,5 +266,5 @@ func (s *IndexStore) RemoveUnused() {
 		s.options.Logger.Warn("cannot remove the unused index files", "error", err)
 		return
 	}
-	s.erasedUntil.Store(int64(erasedUntil))
+	s.advanceErasedUntil(erasedUntil)
 }
