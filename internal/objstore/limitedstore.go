@@ -51,7 +51,8 @@ func getPriority(ctx context.Context) Priority {
 }
 
 // WithRetryTimeout returns a context in which a store from NewLimitedStore repeats a call for timeout after its first
-// failure, for a job that would otherwise lose its progress. It repeats no refusal, nor an error of MayConcernOneObject.
+// failure, for a job that would otherwise lose its progress. It repeats no refusal, nor an error of
+// MayConcernOneObject.
 func WithRetryTimeout(ctx context.Context, timeout time.Duration) context.Context {
 	return context.WithValue(ctx, retryTimeoutKey{}, timeout)
 }

@@ -38,7 +38,8 @@ func (l *steadyLoad) requireProportionalProgress(t *testing.T, method string, sh
 	usedShare := float64(limit.acceptedCount) / measuredSeconds / permittedRate
 	throttledShare := float64(limit.throttledCount) / float64(limit.acceptedCount+limit.throttledCount)
 	t.Logf("%.1f calls/s are permitted and %.2f of them used, %.2f of the calls throttled, %.2f of the commits "+
-		"acknowledged, at least %d per second", permittedRate, usedShare, throttledShare, commitShare, slices.Min(counts))
+		"acknowledged, at least %d per second",
+		permittedRate, usedShare, throttledShare, commitShare, slices.Min(counts))
 	if commitShare < share/2 || usedShare < 0.6 || throttledShare > 0.5 {
 		l.fail("commitShare is %.2f, usedShare %.2f and throttledShare %.2f; expected at least %.2f, at least 0.6 "+
 			"and at most 0.5", commitShare, usedShare, throttledShare, share/2)

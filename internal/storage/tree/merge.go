@@ -35,8 +35,8 @@ type MergeInput struct {
 	// Either of these permits dropping tombstones. With the first, the runs must hold all messages of their
 	// sessions. The second means that NeedsPurge is false for every older run.
 	IncludesOldestRun, AreOlderRunsPurged bool
-	// KeepsTombstones leaves the tombstones to the erasure that their removal time schedules. Until then, the watches of
-	// a prefix learn of the deletes.
+	// KeepsTombstones leaves the tombstones to the erasure that their removal time schedules. Until then, the watches
+	// of a prefix learn of the deletes.
 	KeepsTombstones bool
 	// NeedsPurges marks the output as a run whose removals are to be purged from older runs.
 	NeedsPurges bool

@@ -122,12 +122,14 @@ func TestMergeStreamsTheRequestsOfOneSession(t *testing.T) {
 			session := format.SessionRequests{SessionHash: 1}
 			for index := run * requestCount; index < (run+1)*requestCount; index++ {
 				messages := format.IndexRange{First: index, Next: index + 1}
-				session.Requests = append(session.Requests, format.Request{Digest: index * digestFactor, Messages: messages})
+				session.Requests = append(session.Requests,
+					format.Request{Digest: index * digestFactor, Messages: messages})
 			}
 			flushRequests(c, session)
 		}
 		flushRequests(c, format.SessionRequests{
-			SessionHash: 1, Removal: format.Removal{Time: day, Kept: format.IndexRange{First: 1000, Next: math.MaxInt64}},
+			SessionHash: 1,
+			Removal:     format.Removal{Time: day, Kept: format.IndexRange{First: 1000, Next: math.MaxInt64}},
 		})
 		var largestStep int64
 		current, job := acquireTree(c), c.Partitions[0].GetKeyAllocator().BeginJob()

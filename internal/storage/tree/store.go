@@ -191,6 +191,8 @@ func (s *IndexStore) OpenInBackground(ctx context.Context, manifest *format.Mani
 }
 
 func (s *IndexStore) openTree(ctx context.Context, manifest *format.Manifest, maxAwaitedSize int64) (*Tree, error) {
+	// A replica releases its buffer only once it has opened the tree.
+	ctx = objstore.WithPriority(ctx, objstore.FlushPriority)
 	tree := &Tree{store: s, isRetired: new(atomic.Bool), manifest: manifest, referenceCount: new(atomic.Int64)}
 	tree.memoryView = new(atomic.Pointer[Tree])
 	tree.referenceCount.Store(1)
