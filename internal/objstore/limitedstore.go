@@ -33,9 +33,9 @@ const (
 )
 
 type (
-	priorityKey     struct{}
-	retryTimeoutKey struct{}
-	limitedCallKey  struct{}
+	priorityKey    struct{}
+	retryPolicyKey struct{}
+	limitedCallKey struct{}
 )
 
 // WithPriority returns a context whose calls have priority.
@@ -50,11 +50,18 @@ func getPriority(ctx context.Context) Priority {
 	return DefaultPriority
 }
 
-// WithRetryTimeout returns a context in which a store from NewLimitedStore repeats a call for timeout after its first
-// failure, for a job that would otherwise lose its progress. It repeats no refusal, nor an error of
-// MayConcernOneObject.
-func WithRetryTimeout(ctx context.Context, timeout time.Duration) context.Context {
-	return context.WithValue(ctx, retryTimeoutKey{}, timeout)
+// RetryPolicy is for a job that would lose its progress with a failed call.
+type RetryPolicy struct {
+	// Timeout starts with the first failure of a call.
+	Timeout time.Duration
+	// OnRetry precedes each repetition. failureCount counts the failures of that call. Any task may call it.
+	OnRetry func(failureCount int, err error)
+}
+
+// WithRetryPolicy returns a context in which a store from NewLimitedStore repeats failed calls. It repeats no refusal,
+// nor an error of MayConcernOneObject.
+func WithRetryPolicy(ctx context.Context, policy RetryPolicy) context.Context {
+	return context.WithValue(ctx, retryPolicyKey{}, policy)
 }
 
 // limitedCall is in the context of each call that a limitedStore makes. Its store does not retry a throttled request.
@@ -86,10 +93,14 @@ func isAnswer(err error) bool {
 
 func (s *limitedStore) runCall(ctx context.Context, limiter *rateLimiter, request func(context.Context) error) error {
 	err := s.runUntilAccepted(ctx, limiter, request)
-	timeout, _ := ctx.Value(retryTimeoutKey{}).(time.Duration)
-	deadline := s.runtime.Elapsed() + timeout
-	for !isAnswer(err) && isRetryable(err) && !MayConcernOneObject(err) && s.runtime.Elapsed() < deadline {
-		if sched.Sleep(ctx, s.runtime, min(maxBackoff, timeout/4)) != nil {
+	policy, _ := ctx.Value(retryPolicyKey{}).(RetryPolicy)
+	deadline := s.runtime.Elapsed() + policy.Timeout
+	for failureCount := 1; !isAnswer(err) && s.runtime.Elapsed() < deadline && ctx.Err() == nil; failureCount++ {
+		if !isRetryable(err) || MayConcernOneObject(err) {
+			break
+		}
+		policy.OnRetry(failureCount, err)
+		if sched.Sleep(ctx, s.runtime, min(maxBackoff, policy.Timeout/4)) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
 		err = s.runUntilAccepted(ctx, limiter, request)

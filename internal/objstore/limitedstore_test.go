@@ -131,7 +131,8 @@ func TestRetryTimeoutBoundsTheRepetitionsOfAFailedCall(t *testing.T) {
 			if err := store.Put(t.Context(), "key", nil); err == nil || scripted.requestCount.Load() != 1 {
 				t.Errorf("a plain PUT has made %d requests and returned %v", scripted.requestCount.Load(), err)
 			}
-			err := store.Put(objstore.WithRetryTimeout(t.Context(), time.Minute), "key", nil)
+			policy := objstore.RetryPolicy{Timeout: time.Minute, OnRetry: func(int, error) {}}
+			err := store.Put(objstore.WithRetryPolicy(t.Context(), policy), "key", nil)
 			if !errors.Is(err, expected) {
 				t.Errorf("in an outage of %v, the error is %v, expected %v", outage, err, expected)
 			}

@@ -47,7 +47,12 @@ func (t *task) recordResult(err error) {
 		return
 	}
 	t.failureCount++
-	if t.failureCount >= reportedFailureCount {
+	t.reportFailure(t.failureCount, err)
+}
+
+// reportFailure takes the consecutive failures of the step, or of one of its store calls. Any task may call it.
+func (t *task) reportFailure(failureCount int, err error) {
+	if failureCount >= reportedFailureCount {
 		t.lastError.Store(new(FormatReportedError(err)))
 	}
 }

@@ -377,7 +377,9 @@ func (m *Maintainer) mergeRuns(
 		return nil, err
 	}
 	input.Rewritten = selectRewrittenObjects(input.Manifest, *selected, input.Objects)
-	mergeContext := objstore.WithRetryTimeout(ctx, min(callRetryTimeout, m.options.schedule.MaxPause))
+	mergeContext := objstore.WithRetryPolicy(ctx, objstore.RetryPolicy{
+		Timeout: min(callRetryTimeout, m.options.schedule.MaxPause), OnRetry: m.compactionTask.reportFailure,
+	})
 	edit, err := m.options.Trees.MergeRuns(m.withRate(mergeContext, transferPaceFactor*rate), job, input)
 	if err == nil || ctx.Err() != nil {
 		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)
