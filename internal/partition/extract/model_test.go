@@ -151,7 +151,18 @@ func (m *restoreModel) checkImportedState() {
 	}
 	m.clientContent = nil
 	content := m.restored.getContent()
-	hasContent := func(state modelCluster) bool { return state.getContent() == content }
+	// Only the last state has to expire, and an earlier one must outlast an interruption at least as well.
+	final := m.states[len(m.states)-1].getContent()
+	if content.ttlMilliseconds != 0 && (final.ttlMilliseconds == 0 || content.ttlMilliseconds < final.ttlMilliseconds) {
+		m.Errorf("the import has set a TTL of %d ms, and ends with %d ms", content.ttlMilliseconds, final.ttlMilliseconds)
+	}
+	hasContent := func(state modelCluster) bool {
+		expected := state.getContent()
+		if expected.ttlMilliseconds != 0 && content.ttlMilliseconds == final.ttlMilliseconds {
+			expected.ttlMilliseconds = final.ttlMilliseconds
+		}
+		return expected == content
+	}
 	if !m.hasLargeCommits && !slices.ContainsFunc(m.states[m.flushedCount:], hasContent) {
 		m.Errorf("the import has created the state %+v, which the session never had after the flush", content)
 	}

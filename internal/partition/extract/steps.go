@@ -8,12 +8,14 @@ import (
 )
 
 // stepWriter turns a change into steps. The first step has the combined effect of all writes up to the last removal,
-// so no removed message returns, and each later write is a step of its own. The session therefore passes only through
-// states that it once had, unless a step exceeds the limits of a commit and must be divided.
+// so no removed message returns, and each later write is a step of its own. Apart from its TTL, the session therefore
+// passes only through states that it once had, unless a step exceeds the limits of a commit and must be divided.
 type stepWriter struct {
 	emit func(format.Commit, unflushed.Step) error
 	// targets holds the results of the steps that are not emitted yet.
 	targets []write
+	// finalTTLMilliseconds is the TTL after the last step, or 0.
+	finalTTLMilliseconds uint64
 	// step, firstIndex, messages and size belong to the step that leads to targets[0].
 	step       unflushed.Step
 	firstIndex uint64
@@ -37,6 +39,7 @@ func (c Change) ReadSteps(emit func(format.Commit, unflushed.Step) error) error 
 		return nil
 	}
 	w := stepWriter{emit: emit, targets: listTargets(c.writes)}
+	w.finalTTLMilliseconds = c.writes[len(c.writes)-1].Extensions.Decode().TTLMilliseconds
 	if err := w.startChange(c.base, getKeptEndIndex(c.writes)); err != nil || len(w.targets) == 0 {
 		return err
 	}
@@ -137,13 +140,23 @@ func (w *stepWriter) emitTarget() error {
 	return w.emitStep(head)
 }
 
+// extendTTL keeps a TTL that a later step removes or extends from deleting the session while the import is interrupted.
+func (w *stepWriter) extendTTL(extensions format.Extensions) format.Extensions {
+	values := extensions.Decode()
+	if values.TTLMilliseconds == 0 || w.finalTTLMilliseconds != 0 && values.TTLMilliseconds >= w.finalTTLMilliseconds {
+		return extensions
+	}
+	values.TTLMilliseconds = w.finalTTLMilliseconds
+	return format.Extensions(values.AppendEncoding(nil))
+}
+
 func (w *stepWriter) emitStep(head format.Head) error {
 	step, nextIndex := w.step, w.getNextIndex()
 	step.TrimBefore, step.IsLast = min(head.FirstIndex, nextIndex), len(w.targets) == 0
 	commit := format.Commit{
 		Version: head.Version, FirstIndex: w.firstIndex, CommitTime: head.GetCommitTime(),
 		MessageCount: uint32(len(w.messages)), Payload: payload.Append(nil, w.messages),
-		Metadata: head.Metadata, Extensions: head.Extensions,
+		Metadata: head.Metadata, Extensions: w.extendTTL(head.Extensions),
 	}
 	w.step = unflushed.Step{Number: step.Number + 1, TruncateFrom: nextIndex}
 	w.firstIndex, w.messages, w.size = nextIndex, nil, 0
