@@ -75,7 +75,24 @@ func CreateBackup(
 	if err := created.addSettings(ctx, source, previous); err != nil {
 		return Summary{}, err
 	}
+	if err := requireSameOwner(ctx, source, created.Cluster); err != nil {
+		return Summary{}, err
+	}
 	return completeBackup(ctx, source, lease, entries, created, options)
+}
+
+// requireSameOwner follows the last read of a backup. A restore writes its marker before its manifests, so all that were
+// read belong to owner, whose generation orders the backup.
+func requireSameOwner(ctx context.Context, source objstore.Store, owner bucket.ClusterMarker) error {
+	ownership, err := bucket.ReadOwnership(ctx, source)
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
+	if current := ownership.GetOwner(); current != owner {
+		return fmt.Errorf("no backup was added: the source was restored during the backup (cluster %016x has replaced "+
+			"%016x); repeat the backup with --confirm-source", current.ClusterID, owner.ClusterID)
+	}
+	return nil
 }
 
 // completeBackup compares created with the earlier backups in entries, and stores it.
