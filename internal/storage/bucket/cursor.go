@@ -1,13 +1,17 @@
 package bucket
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/qcommit/qcommit/internal/keyspace"
+	"github.com/qcommit/qcommit/internal/objstore"
 )
 
 // ExportCursor describes the sessions that an interrupted export has not reached. It names hash ranges
@@ -27,9 +31,14 @@ type ExportSource struct {
 	ClusterID  uint64 `json:"cluster_id"`
 	Generation uint64 `json:"generation"`
 	BackupID   string `json:"backup_id,omitempty"`
+	// StateHash identifies a store that no cluster owns, such as the target of a backup's restore, and is 0 otherwise.
+	StateHash uint64 `json:"state_hash,omitempty"`
 }
 
 func (s ExportSource) String() string {
+	if s.StateHash != 0 {
+		return fmt.Sprintf("state %016x of a store without a cluster", s.StateHash)
+	}
 	text := fmt.Sprintf("cluster %016x in generation %d", s.ClusterID, s.Generation)
 	if s.BackupID != "" {
 		return fmt.Sprintf("backup %s of %s", s.BackupID, text)
@@ -37,10 +46,23 @@ func (s ExportSource) String() string {
 	return text
 }
 
-// GetExportSource returns the source of an export of the store, which presents backupID unless that is empty.
-func (o Ownership) GetExportSource(backupID string) ExportSource {
-	owner := o.GetOwner()
-	return ExportSource{owner.ClusterID, max(owner.Generation, o.recoveryGeneration), backupID}
+// ReadExportSource returns the source of an export of store, which presents backupID unless that is empty.
+func ReadExportSource(ctx context.Context, store objstore.Store, backupID string) (ExportSource, error) {
+	ownership, err := ReadOwnership(ctx, store)
+	if err != nil {
+		return ExportSource{}, err
+	}
+	if owner := ownership.GetOwner(); owner.ClusterID != 0 {
+		generation := max(owner.Generation, ownership.recoveryGeneration)
+		return ExportSource{ClusterID: owner.ClusterID, Generation: generation, BackupID: backupID}, nil
+	}
+	// Nothing publishes a manifest in such a store, so their keys are constant.
+	ids, err := ListManifests(ctx, store, "")
+	state := fmt.Append(nil, ownership.GetOriginID())
+	for _, id := range ids {
+		state = append(state, id.GetKey()...)
+	}
+	return ExportSource{BackupID: backupID, StateHash: xxhash.Sum64(state)}, err
 }
 
 type remainingRange struct {

@@ -114,11 +114,10 @@ func Export(ctx context.Context, store objstore.Store, output Output, options Op
 func readCommits(
 	ctx context.Context, store objstore.Store, options Options, emit func(string, format.Commit) error,
 ) error {
-	ownership, err := bucket.ReadOwnership(ctx, store)
+	source, err := bucket.ReadExportSource(ctx, store, options.BackupID)
 	if err != nil {
 		return err
 	}
-	source := ownership.GetExportSource(options.BackupID)
 	if options.Cursor != nil && cmp.Or(options.Cursor.Source, source) != source {
 		return fmt.Errorf("the source is %v, but the interrupted export had %v; correct --store and --backup, "+
 			"or export again without --resume", source, options.Cursor.Source)

@@ -13,31 +13,56 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
-func TestExportResumesOnlyInItsSource(t *testing.T) {
-	c := treetest.NewCluster(t, sched.NewSystemRuntime())
-	defer c.Close()
-	appendAndFlush(c, "a", "b")
+// interruptExport returns the cursor of an export that stops after its first session, and that can be resumed.
+func interruptExport(t *testing.T, c *treetest.Cluster) *bucket.ExportCursor {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	runExport := func(ctx context.Context, options Options) error {
-		options.Progress = &Progress{}
-		return readCommits(ctx, c.Store, options, func(string, format.Commit) error { cancel(); return nil })
-	}
-	err := runExport(ctx, Options{})
+	err := readCommits(ctx, c.Store, Options{Progress: &Progress{}},
+		func(string, format.Commit) error { cancel(); return nil })
 	interruption, isResumable := errors.AsType[*bucket.InterruptedError](err)
 	if !isResumable {
 		t.Fatalf("error = %v; expected an interruption", err)
 	}
 	cursor, err := bucket.ParseExportCursor(interruption.Cursor.String())
 	c.Check(err)
-	c.Check(runExport(t.Context(), Options{Cursor: cursor}))
-	backupError := runExport(t.Context(), Options{Cursor: cursor, BackupID: "other"})
-	c.Check(c.Store.Put(t.Context(), bucket.GetRecoveryKey(9), nil))
-	for _, err := range []error{backupError, runExport(t.Context(), Options{Cursor: cursor})} {
-		if !strings.Contains(fmt.Sprint(err), "the interrupted export had") {
-			t.Errorf("error = %v; expected a refusal of the source", err)
-		}
+	c.Check(resumeExport(t, c, Options{Cursor: cursor}))
+	return cursor
+}
+
+func resumeExport(t *testing.T, c *treetest.Cluster, options Options) error {
+	options.Progress = &Progress{}
+	return readCommits(t.Context(), c.Store, options, func(string, format.Commit) error { return nil })
+}
+
+func requireSourceRefusal(t *testing.T, c *treetest.Cluster, options Options) {
+	t.Helper()
+	if err := resumeExport(t, c, options); !strings.Contains(fmt.Sprint(err), "the interrupted export had") {
+		t.Errorf("error = %v; expected a refusal of the source", err)
 	}
+}
+
+func TestExportResumesOnlyInItsSource(t *testing.T) {
+	c := treetest.NewCluster(t, sched.NewSystemRuntime())
+	defer c.Close()
+	appendAndFlush(c, "a", "b")
+	cursor := interruptExport(t, c)
+	requireSourceRefusal(t, c, Options{Cursor: cursor, BackupID: "other"})
+	c.Check(c.Store.Put(t.Context(), bucket.GetRecoveryKey(9), nil))
+	requireSourceRefusal(t, c, Options{Cursor: cursor})
+}
+
+// The target of a backup's restore has no cluster marker.
+func TestExportOfStoreWithoutClusterResumesOnlyInItsState(t *testing.T) {
+	c := treetest.NewCluster(t, sched.NewSystemRuntime())
+	defer c.Close()
+	appendAndFlush(c, "a", "b")
+	marker, err := bucket.ReadClusterMarker(t.Context(), c.Store)
+	c.Check(errors.Join(err, c.Store.Delete(t.Context(), []string{"cluster.json"})))
+	cursor := interruptExport(t, c)
+	appendAndFlush(c, "c")
+	requireSourceRefusal(t, c, Options{Cursor: cursor})
+	c.Check(bucket.WriteClusterMarker(t.Context(), c.Store, marker))
+	requireSourceRefusal(t, c, Options{Cursor: cursor})
 }
 
 func TestExportOfOneSessionIgnoresDamageOfOthers(t *testing.T) {
