@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -28,10 +29,11 @@ func StartHistory(manifest *Manifest, historyVersion uint64) {
 
 // recordFlushedWrites extends the previous history if flush has the writes that the survivor of a recovery had kept.
 func recordFlushedWrites(manifest *Manifest, flush *formatpb.FlushEdit) {
-	manifest.LastCommitTime = flush.LastCommitTime
+	// A run that has only remembered requests has no time.
+	manifest.LastCommitTime = cmp.Or(flush.LastCommitTime, manifest.LastCommitTime)
 	if lastIndex := len(manifest.EarlierHistories) - 1; lastIndex >= 0 && flush.LastVersion < manifest.HistoryVersion {
 		previous := manifest.EarlierHistories[lastIndex].CloneVT()
-		previous.LastVersion, previous.LastCommitTime = flush.LastVersion, flush.LastCommitTime
+		previous.LastVersion, previous.LastCommitTime = flush.LastVersion, manifest.LastCommitTime
 		manifest.EarlierHistories = append(slices.Clone(manifest.EarlierHistories[:lastIndex]), previous)
 	}
 }

@@ -18,3 +18,13 @@ func TestFlushAfterRecoveryExtendsThePreviousHistory(t *testing.T) {
 			recovered.EarlierHistories, flushed.EarlierHistories)
 	}
 }
+
+func TestFlushWithoutSessionsKeepsEarlierWritesFlushed(t *testing.T) {
+	original := &Manifest{LastVersion: 5, LastCommitTime: 50}
+	for _, manifest := range []*Manifest{StartGeneration(original, 2, 0, 9), original} {
+		err := applyFlush(manifest, &formatpb.FlushEdit{FlushedIndex: 9, LastVersion: 5, Run: &formatpb.Run{}})
+		if err != nil || !IsFlushedWrite(manifest, 5, 50) {
+			t.Errorf("applyFlush = %v with the result %v, expected version 5 at time 50 to be flushed", err, manifest)
+		}
+	}
+}
