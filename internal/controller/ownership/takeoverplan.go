@@ -20,7 +20,7 @@ import (
 
 const (
 	copyAdvice        = "if it is a copy, repeat the copy while the source cluster is stopped"
-	missingDataAdvice = copyAdvice + ", or pass --last-complete to restore the state before the newest flushes; " +
+	missingDataAdvice = copyAdvice + ", or use init --restore --last-complete if only the last hour is incomplete; " +
 		"otherwise pass --allow-missing-data to restore everything else"
 	// maxOutdatedSessionCount IDs fit into a response of 4 MiB, even if each byte needs an escape sequence.
 	maxOutdatedSessionCount = 500

@@ -52,7 +52,8 @@ func (c *IndexCheck) findCompleteManifest(
 			return newest, err
 		}
 	}
-	newestID := format.GetManifestID(newest)
+	// The writes after recentVersion are within maxReplicationLag. An idle partition's last manifest can be much older.
+	newestID, recentVersion := format.GetManifestID(newest), getVersionBeforeLastFlush(newest)
 	for _, id := range selectOverlappingIDs(storedIDs, newestID.Range) {
 		isOlder := id.Generation == newestID.Generation && id.Compare(newestID) < 0
 		if !isOlder || !id.Range.ContainsRange(newestID.Range) {
@@ -70,15 +71,28 @@ func (c *IndexCheck) findCompleteManifest(
 				older = right
 			}
 		}
+		if newest.LastCommitTime-older.LastCommitTime <= maxReplicationLag.Microseconds() {
+			recentVersion = min(recentVersion, getVersionBeforeLastFlush(older))
+		} else if format.GetVersionCounter(older) < recentVersion {
+			break
+		}
 		if isComplete, err := c.hasAllObjects(ctx, older); err != nil {
 			return newest, err
 		} else if isComplete {
 			return older, nil
-		} else if newest.LastCommitTime-older.LastCommitTime > maxReplicationLag.Microseconds() {
-			break
 		}
 	}
 	return newest, nil
+}
+
+// getVersionBeforeLastFlush returns the last version of manifest if a merge has replaced the run of that flush.
+func getVersionBeforeLastFlush(manifest *format.Manifest) uint64 {
+	for _, run := range manifest.Runs {
+		if run.FlushCount == 1 && run.LastVersion == manifest.LastVersion {
+			return run.CompleteAfterVersion
+		}
+	}
+	return manifest.LastVersion
 }
 
 // hasAllObjects reports whether the index files of manifest are intact, and its data objects exist.

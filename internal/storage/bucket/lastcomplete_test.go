@@ -50,6 +50,26 @@ func TestRestoreCanSelectTheLastCompleteManifest(t *testing.T) {
 	}
 }
 
+// A periodic copy of the bucket has gaps between its manifests.
+func TestLastCompleteManifestDropsAtMostAnHourOfCommits(t *testing.T) {
+	for interval, isRolledBack := range map[time.Duration]bool{time.Minute: true, 2 * time.Hour: false} {
+		treetest.Run(t, 1, func(c *treetest.Cluster) {
+			var manifests []*format.Manifest
+			for _, sessionID := range []string{"a", "b", "c"} {
+				c.AdvanceTime(interval)
+				c.Append(sessionID, c.NewMessages(1, 20)...)
+				c.Flush()
+				manifests = append(manifests, c.Partitions[0].GetManifest())
+			}
+			c.DamageObject(c.FindObjectOf("c"), treetest.Deletion)
+			c.DamageObject(format.GetManifestID(manifests[1]).GetKey(), treetest.Deletion)
+			if _, warnings := selectCompleteManifest(c, 0); (len(warnings) == 1) != isRolledBack {
+				t.Errorf("flushes every %v give the warnings %q, expected a rollback: %t", interval, warnings, isRolledBack)
+			}
+		})
+	}
+}
+
 func readHead(c *treetest.Cluster, sessionID string) bucket.StoredHead {
 	heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, keyspace.AllHashes, []string{sessionID})
 	c.Check(err)
