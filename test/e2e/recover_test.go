@@ -181,6 +181,14 @@ func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
 	if err != nil || !strings.Contains(string(output), "during the outage") {
 		t.Fatalf("extract = %s, %v; expected the commit of the outage", output, err)
 	}
+	// The bucket has another commit with the same version, so the session is reported, and can be selected.
+	arguments := append([]string{"extract", "--store", f.StoreURL}, paths...)
+	_, err = f.RunCommand(f.ctx, arguments...)
+	requireErrorText(t, err, `skipped session "s"`)
+	output = f.runCommand(append(arguments, "--include-session=s")...)
+	requireSubstring(t, string(output), "during the outage")
+	requireErrorText(t, f.importExtraction(output), "has not found the state")
+	f.requireMessages("s", `"flushed"`)
 }
 
 func TestHardRebootBesideDeadNodeNeedsNoOperator(t *testing.T) {

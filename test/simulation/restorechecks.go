@@ -75,7 +75,7 @@ func (s storedSessions) listMessages(sessionID string) map[uint64]string {
 }
 
 // applyRange adds the extraction of stored to sessions, which has the bucket's content. It requires that extract skips
-// no session, and that an import of its steps gives the same messages.
+// no session, and that an import of its steps gives the same messages and state.
 func (sim *simulatedCluster) applyRange(stored extract.StoredRange, sessions storedSessions) error {
 	extracted, err := stored.ExtractSessions()
 	if err != nil || len(extracted) == 0 {
@@ -93,7 +93,10 @@ func (sim *simulatedCluster) applyRange(stored extract.StoredRange, sessions sto
 		sim.countEvent("extracted session")
 		head, messages := heads[session.ID], sessions.listMessages(session.ID)
 		change, conflict := extract.Selection{IncludesNewSessions: true}.PlanChange(session, head.Head, head.Manifest)
+		state := head.Head
 		err := change.ReadSteps(func(commit format.Commit, step unflushed.Step) error {
+			state = format.Head{IsDeleted: step.IsDelete, Metadata: commit.Metadata, Extensions: commit.Extensions}
+			state.Version = commit.Version
 			maps.DeleteFunc(messages, func(index uint64, _ string) bool {
 				return index < step.TrimBefore || index >= step.TruncateFrom
 			})
@@ -108,6 +111,11 @@ func (sim *simulatedCluster) applyRange(stored extract.StoredRange, sessions sto
 		if conflict != "" || !maps.Equal(messages, sessions.listMessages(session.ID)) {
 			return fmt.Errorf("session %q has the conflict %q, or its steps give other messages than its commits",
 				session.ID, conflict)
+		}
+		if (state.Version == 0 || state.IsDeleted) != session.Head.IsDeleted ||
+			state.Metadata != session.Head.Metadata || state.Extensions != session.Head.Extensions {
+			return fmt.Errorf("the steps of session %q give the state %+v, expected that of %+v",
+				session.ID, state, session.Head)
 		}
 	}
 	return nil

@@ -46,14 +46,12 @@ func (r *StoredRange) ReadSnapshotObjects(ctx context.Context, runtime sched.Run
 	return nil
 }
 
-// newSnapshotSession derives the removals from two heads, because a run has no record of single writes.
+// newSnapshotSession has one write between two heads, because a run has no record of single writes.
 func newSnapshotSession(pending *bucket.PendingSession, log replicaSet) Session {
 	head, previous := pending.Head, pending.PreviousHead
-	hasRemoval := head.IsDeleted || previous.Metadata != "" && previous.Metadata != head.Metadata ||
-		pending.KeptEndIndex < previous.NextIndex || head.FirstIndex > previous.FirstIndex
 	session := Session{
 		ID: pending.ID, Head: head, log: log, snapshotEndIndex: head.NextIndex,
-		writes:          []write{{Head: head, startIndex: pending.KeptEndIndex, hasRemoval: hasRemoval}},
+		writes:          []write{{Head: head, startIndex: pending.KeptEndIndex}},
 		hasPreviousHead: previous.Version != 0 && !previous.IsDeleted,
 	}
 	if head.IsDeleted {
