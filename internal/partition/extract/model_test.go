@@ -154,7 +154,7 @@ func (m *restoreModel) checkImportedState() {
 	// Only the last state has to expire, and an earlier one must outlast an interruption at least as well.
 	final := m.states[len(m.states)-1].getContent()
 	if content.ttlMilliseconds != 0 && (final.ttlMilliseconds == 0 || content.ttlMilliseconds < final.ttlMilliseconds) {
-		m.Errorf("the import has set a TTL of %d ms, and ends with %d ms", content.ttlMilliseconds, final.ttlMilliseconds)
+		m.Errorf("the import sets a TTL of %d ms, and then %d ms", content.ttlMilliseconds, final.ttlMilliseconds)
 	}
 	hasContent := func(state modelCluster) bool {
 		expected := state.getContent()

@@ -64,7 +64,7 @@ func TestLastCompleteManifestDropsAtMostAnHourOfCommits(t *testing.T) {
 			c.DamageObject(c.FindObjectOf("c"), treetest.Deletion)
 			c.DamageObject(format.GetManifestID(manifests[1]).GetKey(), treetest.Deletion)
 			if _, warnings := selectCompleteManifest(c, 0); (len(warnings) == 1) != isRolledBack {
-				t.Errorf("flushes every %v give the warnings %q, expected a rollback: %t", interval, warnings, isRolledBack)
+				t.Errorf("interval %v: the warnings are %q, expected one: %t", interval, warnings, isRolledBack)
 			}
 		})
 	}

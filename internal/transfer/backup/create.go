@@ -81,8 +81,8 @@ func CreateBackup(
 	return completeBackup(ctx, source, lease, entries, created, options)
 }
 
-// requireSameOwner follows the last read of a backup. A restore writes its marker before its manifests, so all that were
-// read belong to owner, whose generation orders the backup.
+// requireSameOwner follows the last read of a backup. A restore writes its marker before its manifests, so all that
+// were read belong to owner, whose generation orders the backup.
 func requireSameOwner(ctx context.Context, source objstore.Store, owner bucket.ClusterMarker) error {
 	ownership, err := bucket.ReadOwnership(ctx, source)
 	if err != nil {
