@@ -14,7 +14,7 @@ var otherHashUsers = []string{
 	"record.go", "positionrecord.go", "cursorfile.go", "sessionsetcheck.go", "batch.go", // checksums
 	"payload.go", "frames.go", "prepare.go", "sessionfields.go", // digests of content
 	"gateways.go", "watcher.go", "transfer.go", // addresses and object keys
-	"bootclock.go", "marker.go", "manifesttimes.go", "solevoter.go", // identifiers
+	"bootclock.go", "marker.go", "manifesttimes.go", "solevoter.go", "cursor.go", // identifiers
 }
 
 func TestOnlyKeyspaceComputesSessionHashes(t *testing.T) {
