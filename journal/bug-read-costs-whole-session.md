@@ -10,7 +10,9 @@
 
 - **Measured** once each, on a busy machine: a refused read allocates under 0.2 MB instead of 26 MB in a memtable, and under 2.5 MB instead of 17 to 39 MB for 50,000 extents.
   The archived read loads 12 MB and takes 0.12 s instead of 2.5 s. No node exceeds 4 GiB and no other commit fails, but the nodes still reach their heap limit of 3 GiB.
-- **What remains:** a read still walks a memtable's list from the newest commit, and copies the session's index entry, at about 10 bytes per extent. A page of tiny commits takes
-  several times its reservation while it is built.
+- **What remains:** a read still walks a memtable's list from the newest commit, and copies the session's index entry, at about 10 bytes per extent.
+- **Tiny commits:** the records of a page took up to eight times its reservation while it was built. A read now reserves 256 bytes per commit if that exceeds the page, until the page is built.
+  A stored extent does not state its number of commits, so each of its messages counts as one. Ending such pages earlier was rejected, because the documented page size would change.
 - **Rejected:** a limit on the reads that are being planned, because an index page can wait for the store and would then block the other reads.
-- **Tests:** `TestUnreservedReadOfUnflushedSessionAllocatesLittle`, `TestUnreservedReadOfLargeSessionAllocatesLittle`, `TestPayloadsOfOneEntryShareOneRead`.
+- **Tests:** `TestUnreservedReadOfUnflushedSessionAllocatesLittle`, `TestUnreservedReadOfLargeSessionAllocatesLittle`, `TestPayloadsOfOneEntryShareOneRead`,
+  `TestListOfTinyCommitsIsReserved`, `TestReadReservesTheRecordsOfTinyCommits`, `TestRecordsOfCommitsAreReleasedOnceThePageIsBuilt`.

@@ -147,6 +147,12 @@ func (q *Queue[T]) Release(grant Grant) {
 	}
 }
 
+// Shrink returns the replacement of grant that holds only cost, which is positive. The caller then calls Dequeue.
+func (q *Queue[T]) Shrink(grant Grant, cost int) Grant {
+	grant.group.addCost(cost - grant.cost)
+	return Grant{grant.group, cost}
+}
+
 // CanMove reports whether grant is in the group groupKey of its token, or rule 1 lets that group take it.
 func (q *Queue[T]) CanMove(grant Grant, groupKey any) bool {
 	token := grant.group.parent

@@ -24,6 +24,8 @@ type reservation struct {
 	// memory holds size bytes, or nothing.
 	memory capacity.Grant
 	size   int
+	// pageSize is the largest reservation other than one for the records of commits.
+	pageSize int
 	// limit, if nonzero, is the size_limit of a read.
 	limit    int
 	waitTime time.Duration
@@ -74,18 +76,32 @@ func (r *reservation) Reserve(size, minSize int) error {
 		err.RequiredSize = uint32(size)
 		return err
 	}
+	if minSize != 0 {
+		r.pageSize = max(r.pageSize, size)
+	}
 	if r.memory.IsHeld() && size <= r.size {
 		return nil
 	}
 	r.wasHeld = r.memory.IsHeld()
 	r.release()
-	r.size = size + size/16 + 512 // The margin covers the encoding overhead of a typical page.
+	r.size = addEncodingMargin(size)
 	var isAcquired bool
 	r.memory, isAcquired = r.getClass().TryAcquire(r.getKey(), r.size)
 	if !isAcquired {
 		return errResponseMemoryExhausted
 	}
 	return nil
+}
+
+// addEncodingMargin covers the encoding overhead of a typical page.
+func addEncodingMargin(size int) int { return size + size/16 + 512 }
+
+// releaseCommitRecords follows the load of a result, which a slow client can hold for long.
+func (r *reservation) releaseCommitRecords() {
+	if size := addEncodingMargin(r.pageSize); size+backend.MaxUnreservedOverhead < r.size {
+		r.size = size
+		r.memory.Shrink(size)
+	}
 }
 
 func (r *reservation) getClass() *capacity.Pool { return r.caller.hop.Responses.GetClass(r.size) }
@@ -114,6 +130,7 @@ func (r *reservation) loadResult(ctx context.Context, load func(context.Context)
 		if err == nil {
 			size := result.SizeVT()
 			if err = r.Reserve(size, size); err == nil {
+				r.releaseCommitRecords()
 				return result, nil
 			}
 		}

@@ -9,6 +9,10 @@ const (
 	MessageOverhead = 32
 	// estimateMargin allows for the difference between the stored size of commits and their size in a page.
 	estimateMargin = 256 << 10
+	// commitOverhead is the memory of the records that describe one commit while its page is built.
+	commitOverhead = 256
+	// MaxUnreservedOverhead is the difference between a page's memory and its reservation that is not worth a change.
+	MaxUnreservedOverhead = 64 << 10
 )
 
 // ReadReservation accounts for the memory of one read response.
@@ -40,6 +44,19 @@ func ReserveReadMemory(ctx context.Context, size int) error {
 func ReserveLoadMemory(ctx context.Context, size, requestedSize int) error {
 	if reservation, ok := ctx.Value(readReservationKey{}).(ReadReservation); ok {
 		return reservation.Reserve(size, min(requestedSize, PageSize)-estimateMargin)
+	}
+	return nil
+}
+
+// ReserveCommitRecords follows the reservation of a page of size bytes, before Backend.Read lists at most commitCount
+// commits for it. The records of tiny commits take several times the size of their page.
+func ReserveCommitRecords(ctx context.Context, size, commitCount int) error {
+	recordsSize := commitOverhead * commitCount
+	if recordsSize <= size+MaxUnreservedOverhead {
+		return nil
+	}
+	if reservation, ok := ctx.Value(readReservationKey{}).(ReadReservation); ok {
+		return reservation.Reserve(recordsSize, 0)
 	}
 	return nil
 }

@@ -24,6 +24,14 @@ func (g *Grant) RefuseWaiters(err *pb.Error) {
 	g.pool.queue.ExpireGroup(g.Grant, err)
 }
 
+// Shrink releases what g holds beyond cost, which is positive.
+func (g *Grant) Shrink(cost int) {
+	g.pool.mutex.Lock()
+	defer g.pool.mutex.Unlock()
+	g.Grant = g.pool.queue.Shrink(g.Grant, cost)
+	g.pool.wakeDispatcherLocked()
+}
+
 // MoveToGroup charges g, which is held, to another admission.Key.Group of its token.
 func (g *Grant) MoveToGroup(group any) {
 	g.pool.mutex.Lock()

@@ -189,6 +189,10 @@ func (v *sessionView) addBufferedCommits(
 	if err := v.reserveLoadMemory(ctx, size); err != nil {
 		return err
 	}
+	commitCount := len(collected.commits) + v.countListedCommits(unflushed)
+	if err := backend.ReserveCommitRecords(ctx, size, commitCount); err != nil {
+		return err
+	}
 	buffered, err := v.appendBufferedCommits(make([]session.LiveCommit, 0, 16), sessionID, unflushed)
 	if err != nil {
 		return err

@@ -85,3 +85,27 @@ func TestListOfUnflushedCommitsHasTheOldestOnes(t *testing.T) {
 		}
 	}
 }
+
+// limitedReservation refuses more than its value.
+type limitedReservation int
+
+func (r limitedReservation) Reserve(size, _ int) error {
+	if size > int(r) {
+		return errNoMemory
+	}
+	return nil
+}
+
+func TestListOfTinyCommitsIsReserved(t *testing.T) {
+	const commitCount = 2 * listedSize / messageOverhead
+	view := newUnflushedView(commitCount)
+	unflushed, _ := view.measureBufferedCommits("a", 0, commitCount)
+	commits, _ := view.appendBufferedCommits(nil, "a", unflushed)
+	if count := view.countListedCommits(unflushed); count != len(commits) {
+		t.Errorf("count = %d; expected %d", count, len(commits))
+	}
+	ctx := backend.WithReadReservation(t.Context(), limitedReservation(2*pageSize))
+	if _, err := view.collectCommits(ctx, "a", 0, commitCount); !errors.Is(err, errNoMemory) {
+		t.Errorf("error = %v; expected the refusal of the records", err)
+	}
+}

@@ -42,6 +42,20 @@ func (v *sessionView) measureBufferedCommits(sessionID string, low, high uint64)
 	return r, err
 }
 
+// countListedCommits returns the number of commits that appendBufferedCommits appends.
+func (v *sessionView) countListedCommits(r bufferedRange) int {
+	count, olderSize := r.spilledCount+r.memtableCount, r.spilledSize+r.memtableSize
+	if olderSize < listedSize {
+		return count
+	}
+	v.visitMemtableCommits(r.low, r.high, func(commit session.LiveCommit) {
+		if olderSize -= getStoredSize(commit.PayloadSize, commit.NextIndex-commit.FirstIndex); olderSize >= listedSize {
+			count--
+		}
+	})
+	return count
+}
+
 // appendBufferedCommits appends the commits of r, oldest first, up to listedSize.
 func (v *sessionView) appendBufferedCommits(
 	buffered []session.LiveCommit, sessionID string, r bufferedRange,

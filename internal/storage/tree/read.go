@@ -49,8 +49,9 @@ func (t *Tree) ReadCommits(
 	}
 	reader := sessionReader{tree: t, sessionID: sessionID, sessionHash: keyspace.HashSessionID(sessionID), low: low}
 	page := selectPage(extents, sizeLimit)
-	var size, requestedSize int64
+	var size, requestedSize, messageCount int64
 	for _, extent := range page {
+		messageCount += int64(extent.NextIndex - extent.FirstIndex)
 		size += max(extent.Length, getPageShare(extent))
 		if !extent.HasRemovedMessages { // That is also set for an extent that reaches beyond [low, high).
 			requestedSize += extent.DecodedSize
@@ -61,6 +62,11 @@ func (t *Tree) ReadCommits(
 	}
 	if t.isMemoryView {
 		return reader.readFromMemory(page, extents)
+	}
+	// An extent does not state its number of commits. One commit of many messages can exceed the page.
+	commitCount := min(int(messageCount), 2*sizeLimit/backend.MessageOverhead)
+	if err := backend.ReserveCommitRecords(ctx, int(size), commitCount); err != nil {
+		return nil, err
 	}
 	reader.cacheVersion, reader.trimIndex = format.GetCacheVersion(t.manifest, head), head.FirstIndex
 	reader.onDisk = t.store.options.DiskCache.FindSession(ctx, sessionID, reader.cacheVersion)

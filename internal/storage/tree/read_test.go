@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"unsafe"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -58,6 +59,31 @@ func TestUnreservedReadOfLargeSessionAllocatesLittle(t *testing.T) {
 			if err != nil || commits[0].FirstIndex != low {
 				t.Errorf("the read from %d returned %d commits and %v", low, len(commits), err)
 			}
+		}
+	})
+}
+
+// recordingReservation has the largest reserved size.
+type recordingReservation struct{ size int }
+
+func (r *recordingReservation) Reserve(size, _ int) error {
+	r.size = max(r.size, size)
+	return nil
+}
+
+func TestReadReservesTheRecordsOfTinyCommits(t *testing.T) {
+	const commitCount = 2000
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		for range commitCount {
+			c.Append("tiny", c.NewMessages(1, 1)...)
+		}
+		c.Flush()
+		current, reservation := acquireTree(c), new(recordingReservation)
+		defer current.Release()
+		ctx := backend.WithReadReservation(context.Background(), reservation)
+		commits, err := current.ReadCommits(ctx, "tiny", 0, commitCount, backend.PageSize)
+		if size := cap(commits) * int(unsafe.Sizeof(commits[0])); err != nil || size > reservation.size {
+			t.Errorf("the commits take %d bytes, with error %v; expected at most %d", size, err, reservation.size)
 		}
 	})
 }
