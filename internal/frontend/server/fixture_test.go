@@ -293,7 +293,8 @@ func startFixture(t testing.TB, options fixtureOptions) *fixture {
 			Security: options.Security, Registerer: registry, Logger: options.Logger,
 			ClientRouting: options.ClientRouting, StallTimeout: options.StallTimeout,
 			RequestTimeout: options.RequestTimeout, CheckPeer: options.CheckPeer,
-			IsFinalized: options.IsFinalized, MemoryLimit: options.MemoryLimit,
+			IsFinalized: options.IsFinalized,
+			MemoryLimit: options.MemoryLimit,
 		},
 		HTTP: httpapi.Options{
 			GetStatus: options.GetStatus, Gatherer: registry, FaultHandler: options.FaultHandler,
