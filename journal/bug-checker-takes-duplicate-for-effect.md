@@ -4,5 +4,5 @@
 - **First guess:** one of the five copies of the rule for conclusive errors is wrong. It is not.
 - **Cause:** the call replayed a commit that an earlier call had applied and had seen acknowledged. Its first attempt got the stored result, version 73, but that response
   was lost. Its third attempt came after the deduplication window and got `commit_id_reused`, which says that the request was applied earlier. The call had no effect, as reported.
-- **Fix:** the check accepts such an answer only if another call had received the same result before the attempt started. With only this change, the seed passes at `3728e5f`.
+- **Fix:** the check accepts such an answer to a commit only if another call had received the same result before the attempt started. With only this change, the seed passes at `3728e5f`.
 - **Test:** that seed, which is valid only for that revision.

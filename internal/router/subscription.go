@@ -162,7 +162,7 @@ func (s *Subscription) tryAddPush(push Push) bool {
 	return isAdded
 }
 
-// endLocked keeps the queued pushes, which are as valid as before.
+// endLocked keeps the queued pushes, for a caller that is already waiting.
 func (s *Subscription) endLocked(cancels bool) {
 	stream := s.group.stream
 	if !stream.subscriptions.tryRemove(s) {

@@ -66,8 +66,7 @@ func (r *Router) readForWatch(ctx context.Context, request *pb.ReadRequest) (*pb
 // NextPage waits for the next page, and reports whether it has anything for the caller. The page of a missing session
 // has version 0. There is no page once Position.IsFinished is set.
 func (w *Watch) NextPage(ctx context.Context) (_ *pb.ReadResponse, isNew bool, _ error) {
-	// The queue of an ended subscription can hold messages that were deleted before this call.
-	if w.subscription.hasEnded() {
+	if w.NeedsRead() {
 		return w.ReadPage(ctx)
 	}
 	for ctx.Err() == nil {
@@ -81,6 +80,10 @@ func (w *Watch) NextPage(ctx context.Context) (_ *pb.ReadResponse, isNew bool, _
 	}
 	return w.ReadPage(ctx) // It also reports the end of ctx.
 }
+
+// NeedsRead reports whether a caller that has been busy must continue with ReadPage. The queue of an ended subscription
+// can hold messages that were deleted meanwhile.
+func (w *Watch) NeedsRead() bool { return w.subscription.hasEnded() }
 
 // TakePushedPage is NextPage without a wait. If it has no page, isEnded reports whether ReadPage must follow.
 func (w *Watch) TakePushedPage() (_ *pb.ReadResponse, isNew, isEnded bool, err error) {

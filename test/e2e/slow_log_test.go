@@ -3,7 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -43,7 +43,7 @@ func TestSlowLogAttributesASlowSyncToItsStage(t *testing.T) {
 	})
 	waitUntil(f.ctx, t, func() error {
 		f.commitMessages("session", "message")
-		hasOwnSync := false
+		syncedCount, attributedCount := 0, 0
 		for _, record := range f.findSlowCommitRecords(directory) {
 			stages := record.Stages
 			total := stages["validation"] + stages["proposal"] + stages["replication"] + stages["apply"] +
@@ -60,10 +60,16 @@ func TestSlowLogAttributesASlowSyncToItsStage(t *testing.T) {
 					t.Fatalf("stage %s takes %v", name, duration)
 				}
 			}
-			hasOwnSync = hasOwnSync || isSynced && ownSync <= stages["replication"]+syncDelay/10
+			if isSynced {
+				syncedCount++
+			}
+			if isSynced && ownSync <= stages["replication"]+syncDelay/10 {
+				attributedCount++
+			}
 		}
-		if !hasOwnSync {
-			return errors.New("no record has the leader's own sync within its replication")
+		if 2*attributedCount <= syncedCount {
+			return fmt.Errorf("%d of %d records have the leader's own sync within their replication, expected most",
+				attributedCount, syncedCount)
 		}
 		return nil
 	})

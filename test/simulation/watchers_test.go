@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clusterformat"
 	"github.com/qcommit/qcommit/internal/api/readcursor"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/frontend/routing"
@@ -159,6 +160,7 @@ func TestCommitsArePushedWithoutReads(t *testing.T) {
 func TestResumedWatchReceivesOnlyReplacedMessages(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		id, nextIndex := s.sessions[0].id, uint64(0)
+		_, formatVersion := s.a.node.Agent().GetMap().GetFormatVersions()
 		w := &sessionWatcher{request: &pb.ReadRequest{SessionId: id, WithTruncations: true}}
 		for range 8 {
 			for range 1 + s.random.IntN(12) {
@@ -176,7 +178,7 @@ func TestResumedWatchReceivesOnlyReplacedMessages(t *testing.T) {
 				s.requireFlush()
 			}
 			// Without extensions, a truncation from index 0 cannot be told from a recreation.
-			if page := s.readAfterCursor(w); lowestIndex == 0 && s.readStoredExtensions(0) == "" {
+			if page := s.readAfterCursor(w); lowestIndex == 0 && formatVersion < clusterformat.SessionExtensions {
 				if page != nil {
 					s.fail("the page after a possible recreation is {%v}; expected a changed history", page)
 				}

@@ -76,7 +76,7 @@ func (s *pushSender) schedule() {
 // serveSubscription runs on the stream's goroutine until the watch is finished, fails or needs a read.
 func (s *pushSender) serveSubscription(ctx context.Context) (err error) {
 	e := s.stream
-	for s.isEnded = false; err == nil && !s.isEnded; {
+	for s.isEnded = false; err == nil && !s.isEnded && !s.watch.NeedsRead(); {
 		if err := s.socket.Start(); err != nil {
 			return errClientDisconnected
 		}

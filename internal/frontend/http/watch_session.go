@@ -143,7 +143,7 @@ func (e *eventStream) cutPage(page *pb.ReadResponse) (part, rest *pb.ReadRespons
 		if e.encoding == encodingBase64 {
 			size += base64.StdEncoding.EncodedLen(len(message)) + len(`"",`)
 		} else {
-			size += len(message) + len(",")
+			size += getEscapedSize(message) + len(",")
 		}
 		if e.sendsCommitTimes {
 			size += len(`"2006-01-02T15:04:05.000000Z",`)

@@ -228,3 +228,20 @@ func TestEventHasCharsetAndNoUnicodeLineBreak(t *testing.T) {
 		t.Errorf("the event is %q, expected the message %q with escaped line breaks", lines.Text(), text)
 	}
 }
+
+func TestEscapesCountTowardTheLineLimit(t *testing.T) {
+	const messageCount = 200
+	f := startFixture(t, fixtureOptions{})
+	f.backend.update(func() {
+		f.backend.sessions["a"] = &pb.ReadResponse{
+			Messages:  slices.Repeat([][]byte{[]byte(`"` + strings.Repeat("\u0085\u2028", 200) + `"`)}, messageCount),
+			NextIndex: messageCount, Version: 1, RewriteVersion: 1,
+		}
+	})
+	lines := bufio.NewScanner(f.openEventStream("/v1/watch?session_id=a"))
+	for !strings.Contains(lines.Text(), `"has_more":false`) {
+		if !lines.Scan() {
+			t.Fatalf("the stream ends with %v", lines.Err())
+		}
+	}
+}

@@ -70,7 +70,7 @@ func appendSegment(destination []byte, extents []Extent) []byte {
 	return destination
 }
 
-// readSegment appends the extents of one segment.
+// visitSegment appends the extents of one segment.
 func (d *decoder) visitSegment(objectCount int64, visit func(Extent) bool) (needsMore bool) {
 	object := d.readBounded(math.MaxInt64)
 	e := Extent{ObjectIndex: object >> segmentFlagCount, HasExposedKey: object&exposedKeyFlag != 0}

@@ -157,3 +157,24 @@
     - set_leader: 1
     - apply: {session: t/b}
     - wait_for_results: {}
+
+- name: a truncation needs no request
+  steps:
+    - apply: {messages: [a, b]}
+    - start: {operation: watch, with_truncations: true, messages: [a, b, truncate 1, c, d, closed]}
+    - wait_for_subscriptions: [1]
+    - hold_requests: 0
+    - apply: {truncate_from: 1, messages: [c]}
+    - apply: {messages: [d], close: true}
+    - wait_for_results: {}
+
+- name: a response reports a truncation after the end of a subscription
+  steps:
+    - apply: {messages: [a, b]}
+    - start: {operation: watch, with_truncations: true, messages: [a, b, truncate 1, c, closed]}
+    - wait_for_subscriptions: [1]
+    - hold_requests: 0
+    - end_subscriptions: true
+    - apply: {truncate_from: 1, messages: [c], close: true}
+    - release_requests: 0
+    - wait_for_results: {}
