@@ -20,7 +20,9 @@ func (s *Service) estimateInflowRate(table *session.Memtable) float64 {
 // updateUrgency makes late flushes urgent if a caller waits for them, a buffer is filling or commits are throttled.
 func (f *flusher) updateUrgency(quorumFill float64) {
 	fill := max(f.node.Budget.GetUsage().Fill, quorumFill)
-	f.uploader.isUrgent.Store(len(f.requests) > 0 || fill > buffer.MaxPacedFill || f.owner.isThrottling())
+	isThrottling := f.owner.isThrottling()
+	f.uploader.isUrgent.Store(len(f.requests) > 0 || fill > buffer.MaxPacedFill || isThrottling)
+	f.uploader.isErasureAtRisk.Store(isThrottling)
 }
 
 // waitForLateFlush returns the schedule of a late flush of size bytes once it may start, or once the term has ended.

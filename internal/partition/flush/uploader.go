@@ -45,6 +45,8 @@ type uploader struct {
 	isLoadDivisible bool
 	// isUrgent gives late flushes the node's whole rate. The uploads' tasks read it.
 	isUrgent atomic.Bool
+	// isErasureAtRisk passes limiter.IsThrottling to those tasks.
+	isErasureAtRisk atomic.Bool
 }
 
 // startUploads starts those of the memtables that follow the manifest.

@@ -30,10 +30,13 @@ func getUploadWeight(fill float64, isThrottling bool) int64 {
 // acquireUploadSlot returns the weight to release after one attempt. previousStored is nil, or set when the
 // partition's previous memtable is stored. Waiting for it gives the slots to uploads that release space.
 //
+// A partition whose backlog endangers the erase deadline takes no slot. If latency limits the uploads, fewer of them
+// drain the backlog more slowly, and the removals in it wait several times as long as the limiter has allowed for.
+//
 // A node retries one upload at a time. Each attempt holds a memtable's payloads and its objects in
 // memory, and an outage is when the memtables' indexes need that memory.
 func (u *uploader) acquireUploadSlot(previousStored *sched.Future[struct{}], isRetry bool) (int64, error) {
-	if !isRetry && u.service.uploadWeight.Load() == 0 {
+	if !isRetry && (u.service.uploadWeight.Load() == 0 || u.isErasureAtRisk.Load()) {
 		return 0, nil
 	}
 	if previousStored != nil {
