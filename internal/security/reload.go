@@ -25,17 +25,50 @@ type fileCheck struct {
 	wait       sync.Once
 }
 
+// isOverdue is false for nil.
+func (f *fileCheck) isOverdue() bool {
+	return f != nil && time.Since(f.startTime) > reloadInterval+checkTimeout
+}
+
 // Watch reloads the files within reloadInterval of a change, until ctx ends. At most one call may run.
 func (c *Config) Watch(ctx context.Context, logger *slog.Logger) {
-	if c == nil {
-		return
+	if c != nil {
+		c.repeatCheck(ctx, func() { c.reloadIfOutdated(logger) })
 	}
+}
+
+// repeatCheck runs checkFiles on another task, and stops waiting for it before the previous check is overdue. So only a
+// pause of the process makes a check overdue, and a slow file system does not.
+func (c *Config) repeatCheck(ctx context.Context, checkFiles func()) {
+	// Each element is closed after a call of checkFiles that has started later than its send.
+	requests := make(chan chan struct{}, 1)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer close(requests)
+	tasks.Go(func() {
+		for isFinished := range requests {
+			checkFiles()
+			close(isFinished)
+		}
+	})
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	defer c.setLastCheck(nil)
 	for ctx.Err() == nil {
-		check := &fileCheck{startTime: time.Now(), isReplaced: make(chan struct{})}
-		c.reloadIfOutdated(logger)
+		check, isFinished := &fileCheck{startTime: time.Now(), isReplaced: make(chan struct{})}, make(chan struct{})
+		timeout := checkTimeout / 2
+		if c.lastCheck.Load().isOverdue() {
+			timeout = checkTimeout
+		}
+		select {
+		case <-requests: // This request replaces one that has not started.
+		default:
+		}
+		requests <- isFinished
+		select {
+		case <-isFinished:
+		case <-time.After(timeout):
+		}
 		c.setLastCheck(check)
 		select {
 		case <-ctx.Done():
@@ -50,12 +83,11 @@ func (c *Config) setLastCheck(check *fileCheck) {
 	}
 }
 
-// waitForCurrentCheck keeps a process that resumes from a pause from accepting a token that was revoked meanwhile. A
-// file system that hangs delays the callers only once.
+// waitForCurrentCheck keeps a process that resumes from a pause from accepting a token that was revoked meanwhile.
 func (c *Config) waitForCurrentCheck() {
 	for range 2 { // The pause can have interrupted the next check, whose result is then as old.
 		check := c.lastCheck.Load()
-		if check == nil || time.Since(check.startTime) <= reloadInterval+checkTimeout {
+		if !check.isOverdue() {
 			return
 		}
 		check.wait.Do(func() {

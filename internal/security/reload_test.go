@@ -1,9 +1,11 @@
 package security
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,4 +55,28 @@ func TestAuthenticationWaitsForAnOverdueCheck(t *testing.T) {
 			t.Error("the revoked token is accepted")
 		}
 	})
+}
+
+func TestSlowFileSystemDelaysNoAuthentication(t *testing.T) {
+	config := generateConfig(t)
+	token, err := AddToken(config.directory, Principal{Name: "reader", Role: RoleReadOnly})
+	requireNoError(t, err)
+	requireNoError(t, config.Reload())
+	credential := ParseCredential("Bearer "+token, nil)
+	for _, checkDuration := range []time.Duration{2 * checkTimeout, 3 * reloadInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*reloadInterval)
+			defer cancel()
+			var tasks sync.WaitGroup
+			defer tasks.Wait()
+			tasks.Go(func() { config.repeatCheck(ctx, func() { time.Sleep(checkDuration) }) })
+			for ; ctx.Err() == nil; time.Sleep(checkTimeout / 10) {
+				startTime := time.Now()
+				if _, denial := config.Authenticate(credential); denial != nil || time.Since(startTime) > 0 {
+					t.Fatalf("with checks of %v: %v after %v; expected no wait",
+						checkDuration, denial, time.Since(startTime))
+				}
+			}
+		})
+	}
 }
