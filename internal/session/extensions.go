@@ -62,9 +62,9 @@ func CheckWriter(write *backend.Write, head format.Head, values *format.Extensio
 // checkRepeatedContent returns nil if the applied sequence of write is known to have had the content of write.
 func checkRepeatedContent(write *backend.Write, values *format.ExtensionValues) *pb.Error {
 	options, fingerprints := &write.Extensions, &values.Fingerprints
-	fingerprint, isFound := fingerprints.FindFingerprint(values.Sequence - options.Sequence)
+	isMatch, isFound := fingerprints.CompareFingerprint(values.Sequence-options.Sequence, uint32(write.Fingerprint))
 	switch {
-	case isFound && fingerprint == uint32(write.Fingerprint), options.OwnsEpoch && fingerprints.IsEmpty():
+	case isMatch, options.OwnsEpoch && fingerprints.IsEmpty():
 		return nil
 	case !fingerprints.IsRecorded:
 		// A leader of release 0.5.0 has applied the sequence. Its writers must survive the rolling upgrade.
@@ -105,7 +105,7 @@ func ApplyOptions(write *backend.Write, newEpoch uint64, values *format.Extensio
 		values.Fingerprints.SkipFingerprint()
 	case options.Sequence != 0:
 		values.Sequence = options.Sequence
-		values.Fingerprints.AddFingerprint(uint32(write.Fingerprint))
+		values.Fingerprints.AddFingerprint(options.Sequence, uint32(write.Fingerprint))
 	}
 	if options.TTLMilliseconds != nil {
 		values.TTLMilliseconds = *options.TTLMilliseconds

@@ -145,6 +145,10 @@ func TestOnlyTheOwnerOfAnEpochRepeatsSequencesWithoutFingerprints(t *testing.T) 
 	if expected := [2]string{"duplicate", "outcome_unknown"}; actual != expected {
 		t.Errorf("the owner and another caller got %q, expected %q", actual, expected)
 	}
+	describeSequence(e, 21, "a", false)
+	if actual := describeSequence(e, 20, "other", false); actual != "outcome_unknown" {
+		t.Errorf("after its own sequence, another caller got %q, expected outcome_unknown", actual)
+	}
 }
 
 func TestSequenceOfAnEarlierReleaseCanBeRetried(t *testing.T) {
@@ -152,6 +156,17 @@ func TestSequenceOfAnEarlierReleaseCanBeRetried(t *testing.T) {
 	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
 	if actual := describeSequence(e, 2, "a", false); actual != "duplicate" {
 		t.Errorf("got %q, expected duplicate", actual)
+	}
+	for sequence := uint64(4); sequence <= 2+backend.MaxPipelinedSequenceCount; sequence++ {
+		describeSequence(e, sequence, "a", false)
+		expected := [2]string{"duplicate", "commit_id_reused"}
+		if sequence == 2+backend.MaxPipelinedSequenceCount {
+			expected[0] = "outcome_unknown"
+		}
+		actual := [2]string{describeSequence(e, 2, "a", false), describeSequence(e, 4, "other", false)}
+		if actual != expected {
+			t.Errorf("after sequence %d, sequences 2 and 4 got %q, expected %q", sequence, actual, expected)
+		}
 	}
 }
 

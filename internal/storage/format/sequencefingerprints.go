@@ -6,6 +6,8 @@ import "encoding/binary"
 const MaxSequenceFingerprintCount = 8
 
 const (
+	// unrecordedFingerprint stands for a sequence that release 0.5.0 has applied. Any content matches it.
+	unrecordedFingerprint       = 0
 	sequenceFingerprintSize     = 4
 	maxSequenceFingerprintsSize = 1 + MaxSequenceFingerprintCount*sequenceFingerprintSize
 )
@@ -22,8 +24,12 @@ type SequenceFingerprints struct {
 	values     [MaxSequenceFingerprintCount]uint32
 }
 
-// AddFingerprint records the content of the next sequence.
-func (f *SequenceFingerprints) AddFingerprint(fingerprint uint32) {
+// AddFingerprint records the content of sequence, which must be the next one.
+func (f *SequenceFingerprints) AddFingerprint(sequence uint64, fingerprint uint32) {
+	if !f.IsRecorded {
+		// Each of those values is unrecordedFingerprint.
+		f.count = uint8(min(sequence-1, MaxSequenceFingerprintCount))
+	}
 	copy(f.values[1:], f.values[:])
 	f.IsRecorded, f.count, f.values[0] = true, min(f.count+1, MaxSequenceFingerprintCount), fingerprint
 }
@@ -34,12 +40,12 @@ func (f *SequenceFingerprints) SkipFingerprint() { *f = SequenceFingerprints{IsR
 // IsEmpty reports whether no sequence has a fingerprint.
 func (f *SequenceFingerprints) IsEmpty() bool { return f.count == 0 }
 
-// FindFingerprint returns that of the sequence which precedes the last one by distance.
-func (f *SequenceFingerprints) FindFingerprint(distance uint64) (fingerprint uint32, isFound bool) {
+// CompareFingerprint compares fingerprint with that of the sequence which precedes the last one by distance.
+func (f *SequenceFingerprints) CompareFingerprint(distance uint64, fingerprint uint32) (isMatch, isFound bool) {
 	if distance >= uint64(f.count) {
-		return 0, false
+		return false, false
 	}
-	return f.values[distance], true
+	return f.values[distance] == fingerprint || f.values[distance] == unrecordedFingerprint, true
 }
 
 func (f *SequenceFingerprints) appendEncoding(buffer []byte) []byte {
