@@ -183,6 +183,29 @@ func TestClosingTheClientFailsAWriter(t *testing.T) {
 	}
 }
 
+func TestCommitsOfAnAcquisitionShareTheClientTimeout(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	cluster, c := startClient(t, 1, Options{})
+	cluster.RecordTraffic()
+	cluster.HoldRequests(0)
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.AcquireWriter(t.Context(), &CommitRequest{SessionId: "s", CommitId: "job"}, WriterOptions{})
+		result <- err
+	}()
+	waitUntil(t, "the first attempt", func() bool { return len(cluster.GetTraffic().Attempts) > 0 })
+	time.Sleep(delay)
+	cluster.ReleaseRequests(0)
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+	attempts := cluster.GetTraffic().Attempts
+	timeout := time.Duration(attempts[len(attempts)-1].Request.TimeoutMs) * time.Millisecond
+	if timeout > DefaultTimeout-delay {
+		t.Errorf("the second commit has a timeout of %v, expected at most %v", timeout, DefaultTimeout-delay)
+	}
+}
+
 // BenchmarkWriterAppend and BenchmarkSmallCommitAsync include the fake nodes, which answer at once.
 func BenchmarkWriterAppend(b *testing.B) {
 	benchmarkDeltas(b, func(_ *Client, w *Writer, _ string, message []byte, callback func(*CommitResponse, error)) {

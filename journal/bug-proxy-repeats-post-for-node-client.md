@@ -4,8 +4,8 @@
 - **Symptom:** a stored commit failed with `UnavailableError` or `WriterFencedError`.
 - **Cause:** the client allowed for a repeated request only outside Node.js.
 - **Fix:** it does so in every runtime. Only a connection that was never opened still proves that a write had no effect.
-- **Cost:** over `fetch` in Node.js, a refused write is retried until its timeout and ends with `OutcomeUnknownError`, also with
-  `failOnBufferFull`. A fenced writer object gets that error with `isFenced`.
+- **Cost:** over `fetch` in Node.js, a refused write ends with `OutcomeUnknownError`.
+  A fenced writer object gets that error with `isFenced`.
 - **Rejected:** an option that declares a direct connection. A client that has one can use the framed protocol.
 - **Tests:** "allows for a request that a browser or a proxy has sent twice", "reports that a write had no effect if no connection was
   opened".

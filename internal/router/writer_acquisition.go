@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -20,6 +21,7 @@ func (r *Router) AcquireWriter(ctx context.Context, request *pb.CommitRequest, o
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, DefaultWriterBufferedBytes)
 	request = request.CloneVT()
 	request.AcquireWriter = true
+	startTime := r.dispatcher.runtime.Elapsed()
 	acquisition, err := r.Commit(ctx, request)
 	if err != nil {
 		return nil, err
@@ -29,7 +31,7 @@ func (r *Router) AcquireWriter(ctx context.Context, request *pb.CommitRequest, o
 		buffer: sched.NewSemaphore(r.dispatcher.runtime, options.MaxBufferedBytes),
 	}
 	if request.CommitId != "" {
-		if err := w.replaceSharedEpoch(ctx, request.CommitId); err != nil {
+		if err := w.replaceSharedEpoch(ctx, request.CommitId, startTime); err != nil {
 			return nil, err
 		}
 	}
@@ -37,14 +39,18 @@ func (r *Router) AcquireWriter(ctx context.Context, request *pb.CommitRequest, o
 }
 
 // replaceSharedEpoch gives w an epoch of its own, because every call with the caller's commitID gets the same one. Only
-// one of those calls can replace it. The writers of the others have failed from the start.
-func (w *Writer) replaceSharedEpoch(ctx context.Context, commitID string) error {
-	acquisition, err := w.router.Commit(ctx,
-		&pb.CommitRequest{SessionId: w.sessionID, AcquireWriter: true, WriterEpoch: w.acquisition.WriterEpoch})
+// one of those calls can replace it. The writers of the others have failed from the start. The client's timeout
+// counts from startTime.
+func (w *Writer) replaceSharedEpoch(ctx context.Context, commitID string, startTime time.Duration) error {
+	d := w.router.dispatcher
+	request := &pb.CommitRequest{SessionId: w.sessionID, AcquireWriter: true, WriterEpoch: w.acquisition.WriterEpoch}
+	call := w.router.newValidCommitCall(request)
+	call.request.TimeoutMs = getMillisecondsUntil(startTime+min(d.options.Timeout, maxTimeout), d.runtime.Elapsed())
+	response, err := d.execute(ctx, call)
 	switch details := backend.ConvertError(err); {
 	case err == nil:
-		acquisition.FirstIndex = min(acquisition.FirstIndex, w.acquisition.FirstIndex)
-		w.acquisition = acquisition
+		response.Commit.FirstIndex = min(response.Commit.FirstIndex, w.acquisition.FirstIndex)
+		w.acquisition = response.Commit
 	case hasCode(details, pb.ErrorCode_ERROR_CODE_WRITER_FENCED, pb.ErrorCode_ERROR_CODE_SESSION_CLOSED):
 		w.failure = NewRequestError(pb.NewError(details.Code,
 			"the acquisition with commit_id %q is stored, but has no writer any more: %s", commitID, details.Message))

@@ -48,8 +48,8 @@ export class Call {
   /** Counts the attempt in flight of a write. */
   credits: CreditWindow | undefined;
   readonly startTime = performance.now();
-  readonly deadline: number;
-  readonly #waitMs: number;
+  deadline: number;
+  #waitMs: number;
   /** When the first attempt that may have taken effect was sent. It needs `hasCallerCommitId`. */
   #firstSendTime = 0;
   #firstSendWallTime = 0;
@@ -57,6 +57,8 @@ export class Call {
   failureCount = 0;
   /** Set once an attempt of a write has ended without a definite result. */
   isOutcomeUnknown = false;
+  /** Set if a refusal may have been that of a request that a proxy has repeated. It changes only the call's error. */
+  mayBeRepeated = false;
   lastFailure: pb.Error | undefined;
   /** Set once the call has succeeded. */
   response: pb.Response | undefined;
@@ -122,6 +124,12 @@ export class Call {
     return read?.waitMs ? (read.waitMs = roundDuration(this.#waitMs - (now - this.startTime))) : 0;
   }
 
+  /** Makes the further attempts of a long poll return at once, and returns the deadline, which no longer has the wait. */
+  endWait(): number {
+    this.#waitMs = 0;
+    return (this.deadline = Math.min(this.deadline, performance.now() + this.timeoutMs));
+  }
+
   /** Returns the delay before the next attempt, or undefined if the call fails with `createError(failure)`. */
   recordFailure(failure: pb.Error, isSent: boolean, failOnBufferFull = false): number | undefined {
     const { code } = failure;
@@ -161,7 +169,7 @@ export class Call {
 
   /** Returns the error of a call whose last attempt ended with `failure`. */
   createError(failure: pb.Error): QcommitError {
-    if (!this.isOutcomeUnknown || this.#isConclusive(failure)) return convertFailure(failure);
+    if (!this.#mayBeApplied || this.#isConclusive(failure)) return convertFailure(failure);
     const error = this.#createOutcomeUnknownError(failure.message);
     error.isFenced = failure.isFenced || failure.code === pb.ErrorCode.ERROR_CODE_WRITER_FENCED;
     return error;
@@ -171,10 +179,14 @@ export class Call {
   createInterruptionError(reason: string): QcommitError {
     const message = this.lastFailure ? `${reason}: ${this.lastFailure.message}` : reason;
     const options = this.signal?.aborted ? { cause: this.signal.reason as unknown } : undefined;
-    if (this.isOutcomeUnknown) return this.#createOutcomeUnknownError(message, options);
+    if (this.#mayBeApplied) return this.#createOutcomeUnknownError(message, options);
     if (!options && this.lastFailure?.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL)
       return convertFailure(this.lastFailure);
     return new UnavailableError(message, options);
+  }
+
+  get #mayBeApplied(): boolean {
+    return this.isOutcomeUnknown || this.mayBeRepeated;
   }
 
   /** Reports whether `failure` proves that no earlier attempt has been applied or can still be applied. */

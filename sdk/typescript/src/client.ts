@@ -1,3 +1,5 @@
+import { getBackoffMs } from "./backoff.js";
+import { defaultTimeoutMs } from "./call.js";
 import { createCommitId } from "./commit-id.js";
 import { createCommitRequest } from "./commit-request.js";
 import { createCursorFormatter, parseCursor } from "./cursor.js";
@@ -5,6 +7,7 @@ import { deletePages } from "./delete-prefix.js";
 import { HistoryChangedError, InvalidArgumentError, NotFoundError } from "./errors.js";
 import { FetchTransport } from "./fetch-transport.js";
 import { connectFramed } from "./framed-transport.js";
+import { Interruption } from "./interruption.js";
 import {
   clientSchema,
   commitSchema,
@@ -40,9 +43,11 @@ const prefixPushCredit = 4 << 20;
 /** A client of a qcommit cluster. Share one in a process: it batches concurrent requests. */
 export class QcommitClient {
   readonly #transport: Transport;
+  readonly #timeoutMs: number;
 
-  private constructor(transport: Transport) {
+  private constructor(transport: Transport, timeoutMs = defaultTimeoutMs) {
     this.#transport = transport;
+    this.#timeoutMs = timeoutMs;
   }
 
   /** Returns a client once any endpoint has answered. It keeps the process alive only during requests. */
@@ -52,7 +57,7 @@ export class QcommitClient {
     options.endpoints = [...options.endpoints];
     options.tls &&= { ca: options.tls.ca && Buffer.from(options.tls.ca) };
     const transport = hasUrls(options.endpoints) ? new FetchTransport(options).connect() : connectFramed(options);
-    return new QcommitClient(await transport);
+    return new QcommitClient(await transport, options.timeoutMs);
   }
 
   /**
@@ -83,8 +88,9 @@ export class QcommitClient {
     options = copyOptions(options, writerSchema);
     validateOptions(options, writerSchema);
     const { maxInFlightCount = 4, maxBufferedBytes = 4 << 20, ...commitOptions } = options;
-    const { acquisition, failure } = await acquireOwnEpoch(this.commit.bind(this, sessionId), commitOptions);
-    const batchOptions = { timeoutMs: options.timeoutMs, isWriterBatch: true };
+    const { timeoutMs = this.#timeoutMs } = options;
+    const { acquisition, failure } = await acquireOwnEpoch(this.commit.bind(this, sessionId), commitOptions, timeoutMs);
+    const batchOptions = { timeoutMs, isWriterBatch: true };
     const sendCommit = (commit: pb.CommitRequest) => {
       // Over HTTP, a node of 0.5.0 refuses the field. One commit in flight can be retried without it.
       commit.ownsEpoch = this.#transport.canPipeline;
@@ -195,7 +201,10 @@ export class QcommitClient {
 
   async *#watchPrefix(prefix: string, options: types.WatchPrefixOptions): AsyncGenerator<types.ChangePage, void> {
     validateKey("prefix", prefix);
+    // Every subscription starts with a page, so only a change shows that it has worked.
+    let idleCount = 0;
     for (let { cursor = "" } = options; ;) {
+      const nextStartTime = performance.now() + getBackoffMs(idleCount++);
       const skipExisting = cursor === "" && options.skipExisting === true;
       const watchPrefix = { prefix, cursor, skipExisting, pushCredit: prefixPushCredit };
       const subscription = this.#transport.subscribe({ watchPrefix }, prefix, options);
@@ -203,10 +212,16 @@ export class QcommitClient {
         for (let response = await subscription.takePage(); response; response = await subscription.takePage()) {
           const page = getResult(response, "watchPrefix");
           ({ cursor } = page);
+          if (page.changes.length > 0) idleCount = 0;
           yield page;
         }
       } finally {
         subscription.cancel();
+      }
+      if (idleCount > 0 && nextStartTime > performance.now()) {
+        const backoff = new Interruption(nextStartTime, options.signal);
+        await backoff.wait(Infinity);
+        backoff.dispose();
       }
     }
   }

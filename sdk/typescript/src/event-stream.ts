@@ -1,6 +1,7 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 import { createBodyReader, type HttpEndpoint } from "./http-endpoint.js";
 import type { Interruption } from "./interruption.js";
+import { abortWhenPageHides, waitWhilePageIsHidden } from "./page-lifecycle.js";
 import { createFailure, pb, wrapBytes } from "./wire.js";
 
 /** A node sends a comment every 10 s. */
@@ -51,7 +52,10 @@ export class EventStream {
       this.endpoint.convertNetworkError(error, this.#controller.signal),
     );
     interruption.finishStep();
-    if ("code" in result) this.close();
+    if (!("code" in result)) return result;
+    this.close();
+    // The watch's next request would take a connection again.
+    await waitWhilePageIsHidden(interruption);
     return result;
   }
 
@@ -60,11 +64,13 @@ export class EventStream {
   }
 
   async #readEvent(interruption: Interruption): Promise<Buffer | pb.Error> {
+    await waitWhilePageIsHidden(interruption);
     for (;;) {
       const event = this.#events.shift();
       if (event) return event.event === undefined ? decodeBase64(event.data) : this.#convertEnd(event);
       interruption.startStep(this.#hasInput ? silenceTimeoutMs : this.startTimeoutMs, () => this.close());
       if (!this.#readChunk) {
+        abortWhenPageHides(this.#controller);
         const response = await this.endpoint.sendRequest({ path: this.#path }, this.#controller.signal);
         if (!response.headers.get("Content-Type")?.startsWith("text/event-stream") || !response.body) {
           return this.endpoint.convertFailure(response, Buffer.from(await response.arrayBuffer()));

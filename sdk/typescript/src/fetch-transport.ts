@@ -11,6 +11,7 @@ import { EventStream } from "./event-stream.js";
 import { HttpEndpoint, type HttpRequest } from "./http-endpoint.js";
 import { InFlightLimit } from "./in-flight-limit.js";
 import { Interruption } from "./interruption.js";
+import { trackPageLifecycle } from "./page-lifecycle.js";
 import type { CallOptions, Subscription, Transport } from "./transport.js";
 import type { ClientOptions, ListOptions, Page, RequestOptions, SessionList } from "./types.js";
 import { minUploadBytesPerMs, waitForUploadTimeout } from "./upload-monitor.js";
@@ -67,6 +68,7 @@ export class FetchTransport implements Transport {
     this.#endpoints = options.endpoints.map((url) => new HttpEndpoint(url, options, this.#binding));
     this.#endpointIndex = Math.floor(Math.random() * this.#endpoints.length);
     this.#limit = new InFlightLimit(options);
+    trackPageLifecycle();
   }
 
   /** Returns once any endpoint has answered, and selects that one. */
@@ -144,6 +146,7 @@ export class FetchTransport implements Transport {
     };
     let pageCount = 0;
     return {
+      needsLongPoll: true,
       async takePage() {
         const page = await (pageCount++ === 0 ? takeResponse() : takePush());
         if (stream?.isOpen) interruption.startStep(idleStreamTimeoutMs, () => stream?.close());
@@ -225,10 +228,11 @@ export class FetchTransport implements Transport {
         const result = await this.#runAttempt(call, interruption, limits);
         limits.slots.releaseSlot(interruption);
         if (!("code" in result)) return result;
-        call.isOutcomeUnknown ||= mayHideAppliedRequest(call, result);
+        call.mayBeRepeated ||= mayHideAppliedRequest(call, result);
         const delayMs = call.recordFailure(result, true, this.options.failOnBufferFull);
         if (delayMs === undefined) throw call.createError(result);
         call.lastFailure = result;
+        if (call.isWatch) interruption.deadline = call.endWait();
         // The request may be slow on every node, as a flush is.
         if (performance.now() - startTime > limits.timeoutMs / 2) {
           limits.timeoutMs *= 2;

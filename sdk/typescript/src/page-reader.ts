@@ -110,11 +110,11 @@ export async function* watchPages(
   let { knownVersion } = start;
   let lastPage: Pick<Page, "version" | "hasMore"> | undefined;
   let lastMetadata: Buffer | undefined;
-  for (;;) {
+  for (let needsLongPoll = false; ;) {
     const request: ReadRequest = { sessionId, ...position.range, withCommitTimes, withMetadata, withTruncations };
     if (withTruncations) request.knownVersion = knownVersion ?? position.rewriteVersion;
     if (!lastPage?.hasMore) request.pushCredit = pushCredit;
-    if (lastPage && !lastPage.hasMore) Object.assign(request, { afterVersion: lastPage.version, waitMs: watchWaitMs });
+    if (needsLongPoll) Object.assign(request, { afterVersion: lastPage?.version, waitMs: watchWaitMs });
     const subscription = subscribe(request);
     try {
       for (let response = await takeFirstPage(subscription); response; response = await subscription.takePage()) {
@@ -139,6 +139,7 @@ export async function* watchPages(
     } finally {
       subscription.cancel();
     }
+    needsLongPoll = subscription.needsLongPoll && lastPage?.hasMore === false;
   }
 }
 

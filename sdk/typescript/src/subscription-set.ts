@@ -12,6 +12,7 @@ const routeCheckIntervalMs = 1000;
 
 /** The pages of one request. The node's credit bounds their queue. */
 export class FramedSubscription implements Subscription {
+  needsLongPoll = true;
   /** Set while the node pushes. */
   source: { connection: Connection; id: number } | undefined;
   /** The request's response, until the first `takePage`. */
@@ -28,6 +29,7 @@ export class FramedSubscription implements Subscription {
 
   start(connection: Connection, id: number): void {
     this.source = { connection, id };
+    this.needsLongPoll = false;
     connection.subscriptions.set(id, this);
     this.set.addSubscription(this, connection.address);
     this.#interruption = new Interruption(Infinity, this.signal);

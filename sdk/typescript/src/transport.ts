@@ -3,6 +3,8 @@ import type { ListOptions, RequestOptions, SessionList, WriteOptions } from "./t
 
 /** The response to one request, and the pages that the node pushes after it. */
 export interface Subscription {
+  /** Whether the next request must be a long poll, because the node's pushes may not arrive. */
+  readonly needsLongPoll: boolean;
   /** Only the first call can fail. After the result undefined, the caller repeats its request from its position. */
   takePage(): Promise<pb.Response | undefined>;
   /** The caller must call it in the end, while no `takePage` is pending. */

@@ -1,3 +1,4 @@
+import { roundDuration } from "./call.js";
 import { OutcomeUnknownError, SessionClosedError, WriterFencedError } from "./errors.js";
 import type { CommitOptions, CommitResult, Message, WriterOptions } from "./types.js";
 
@@ -11,10 +12,13 @@ type Commit = (messages: readonly Message[], options: CommitOptions) => Promise<
 export async function acquireOwnEpoch(
   commit: Commit,
   { messages = [], ...options }: Omit<WriterOptions, "maxInFlightCount" | "maxBufferedBytes">,
+  totalTimeoutMs: number,
 ): Promise<{ acquisition: CommitResult; failure?: Error }> {
+  const deadline = performance.now() + totalTimeoutMs;
   const shared = await commit(messages, { ...options, acquireWriter: true });
-  const { commitId, timeoutMs, signal } = options;
+  const { commitId, signal } = options;
   if (commitId === undefined) return { acquisition: shared };
+  const timeoutMs = roundDuration(deadline - performance.now());
   try {
     const own = await commit([], { acquireWriter: true, writerEpoch: shared.writerEpoch, timeoutMs, signal });
     return { acquisition: { ...own, firstIndex: Math.min(own.firstIndex, shared.firstIndex) } };

@@ -56,7 +56,7 @@ test("detects a trim of a session that was missing", async () => {
   await client.commit("missing", ["a", "b"], { trimBefore: 1 });
   const takePage = vi.fn().mockRejectedValueOnce(new NotFoundError());
   takePage.mockResolvedValueOnce(undefined).mockResolvedValueOnce({ read: await client.read("missing") });
-  const pages = watchPages("missing", () => ({ takePage, cancel: vi.fn() }), vi.fn(), {});
+  const pages = watchPages("missing", () => ({ needsLongPoll: true, takePage, cancel: vi.fn() }), vi.fn(), {});
   await expect(pages.next()).rejects.toThrow("trimmed");
   await expect(client.watch("missing", { cursor }).next()).rejects.toThrow("trimmed");
 });

@@ -114,6 +114,22 @@ describe.skipIf(!web.chromiumPath)("in Chromium", () => {
     expect(await runScenario(allowedOrigin, "chromium/")).toEqual(expectedScenarioResult);
   });
 
+  test("a page has no watch request while it is hidden, and continues its watches when it is shown", async () => {
+    await cluster.client.commit("hidden/1", ["a"]);
+    const { page, errors } = await web.openPage(allowedOrigin, "watching-page.js");
+    // If an event stream starts late, a long poll of 20 s precedes the next one.
+    const expectState = (expected: object) =>
+      vi.waitFor(async () => expect(await page.evaluate("module.getState()")).toEqual(expected), { timeout: 45_000 });
+    await page.evaluate(`module.startWatches(${JSON.stringify(cluster.urls)}, "hidden/1")`);
+    await expectState({ messages: ["a"], changeCount: 1, streamCount: 2, otherCount: 0 });
+    await page.evaluate(`dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true }))`);
+    await cluster.client.commit("hidden/1", ["b"]);
+    await expectState({ messages: ["a"], changeCount: 1, streamCount: 0, otherCount: 0 });
+    await page.evaluate(`dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true }))`);
+    await expectState({ messages: ["a", "b"], changeCount: 2, streamCount: 2, otherCount: 0 });
+    expect(errors).toEqual([]);
+  });
+
   test("a page of another origin cannot connect", async () => {
     await expect(runScenario(allowedOrigin.replace("allowed", "other"), "other/")).rejects.toThrow("--allowed-origins");
   });

@@ -75,3 +75,13 @@
     - set_leader: 0
     - run: {}
     - expect_traffic: {attempt_count: [3, 4]}
+
+- name: the repeated request of a subscription has no longer timeout than a read
+  steps:
+    - start: {operation: watch, messages: [a, closed]}
+    - wait_for_subscriptions: [1]
+    - end_subscriptions: true
+    - wait_for_attempt_count: 2
+    - apply: {messages: [a], close: true}
+    - wait_for_results: {}
+    - expect_traffic: {attempts: [{}, {wait_ms: [0, 0], timeout_ms: [1, 30000]}]}

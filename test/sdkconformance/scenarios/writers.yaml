@@ -162,6 +162,16 @@
     - run: {operation: flush_writer}
     - run: {operation: read, messages: [a]}
 
+- name: both commits of an acquisition share its timeout
+  steps:
+    - hold_requests: 0
+    - start: {operation: acquire_writer, commit_id: job}
+    - wait_for_attempt_count: 1
+    - sleep: 200ms
+    - release_requests: 0
+    - wait_for_results: {}
+    - expect_traffic: {attempts: [{}, {timeout_ms: [1, 29850]}]}
+
 - name: a used sequence succeeds only with its content
   steps:
     - run: {acquire_writer: true, message: a}

@@ -2,6 +2,7 @@
 
 import functools
 import math
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Literal, Self
 
@@ -49,6 +50,7 @@ from ._writes import add_writer_options, create_commit_call, create_delete_call,
 from .v1 import sessions_pb2 as pb
 
 DEFAULT_TIMEOUT = 30.0
+_MIN_TIMEOUT = 0.001
 _MAX_WAIT = 60.0
 _MAX_CURSOR_SIZE = 1 << 20
 # A read of at most this many messages is expected to fit in MAX_SMALL_SIZE.
@@ -146,6 +148,7 @@ class AsyncClient:
             check_positive("max_buffered_bytes", max_buffered_bytes),
             self._get_timeout(timeout),
         )
+        deadline = time.monotonic() + limits.timeout
         acquisition = await self.commit(
             session_id,
             messages,
@@ -160,7 +163,7 @@ class AsyncClient:
         )
         failure = None
         if commit_id is not None:
-            epoch = acquisition.writer_epoch
+            epoch, timeout = acquisition.writer_epoch, max(deadline - time.monotonic(), _MIN_TIMEOUT)
             replacement = self.commit(session_id, acquire_writer=True, writer_epoch=epoch, timeout=timeout)
             acquisition, failure = await replace_shared_epoch(acquisition, commit_id, replacement)
         return AsyncWriter(self._executor, session_id, acquisition, limits, failure)

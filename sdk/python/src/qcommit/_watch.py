@@ -50,7 +50,8 @@ async def watch_session(
         results = _receive_pages(executor, pb.Request(read=read), read.session_id, timeout + read.wait_ms / 1000)
         try:
             async for result in results:
-                if (page := _record_page(read, position, result.read)) is None:
+                is_subscribed = isinstance(result, pb.Push) or result.is_subscribed
+                if (page := _record_page(read, position, result.read, is_subscribed)) is None:
                     continue
                 if result.read.HasField("metadata") and result.read.metadata != metadata:
                     page.metadata = metadata = result.read.metadata
@@ -62,14 +63,17 @@ async def watch_session(
                 if is_closed or is_at_limit:
                     return
         except NotFoundError:
-            _record_page(read, position, pb.ReadResponse())
+            _record_page(read, position, pb.ReadResponse(), is_subscribed=False)
         finally:
             await results.aclose()
 
 
-def _record_page(read: pb.ReadRequest, position: Position, response: pb.ReadResponse) -> ReadPage | None:
+def _record_page(
+    read: pb.ReadRequest, position: Position, response: pb.ReadResponse, is_subscribed: bool
+) -> ReadPage | None:
     """Advance `read` and `position`. Return None for a missing session."""
-    read.after_version, read.wait_ms = response.version, 0 if response.has_more else _POLL_DURATION * 1000
+    read.after_version = response.version
+    read.wait_ms = 0 if is_subscribed or response.has_more else _POLL_DURATION * 1000
     if response.version == 0:
         position.record_absence()
         return None
