@@ -3,5 +3,4 @@
 - **Found by:** seed 70090 of the simulation, once a `recover` of waiting groups started a new history.
 - **Symptom:** sessions that had a commit after the restore outlived their TTL by up to a day.
 - **Cause:** the suspension covered the versions up to the manifest's `history_version`, which a recovery raises.
-- **Fix:** the manifest keeps the restore's value in `suspended_version`. Where release 0.5.0 has discarded it, the old rule applies.
-- **Test:** `format`: `TestRecoveryDoesNotExtendSuspensionToNewSessions`.
+- **Outcome:** a manifest field first kept the restore's version. It was removed before its release, because a recovery [needs that suspension itself](bug-recover-applies-removed-ttl.md).

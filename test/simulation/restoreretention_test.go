@@ -64,3 +64,19 @@ func TestRestoredClusterKeepsSessionWhoseTTLWasRemovedByAnUnflushedCommit(t *tes
 		})
 	})
 }
+
+func TestRecoveredPartitionKeepsSessionWhoseTTLWasRemovedByALostCommit(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		const ttl = 4 * time.Minute
+		s.waitForInitialSplits()
+		s.createExpiringSession("kept", ttl)
+		s.loseWithFollowers(func() { s.createExpiringSession("kept", 0) })
+		s.requireSuccess(s.recoverWithoutFollowers())
+		s.sleep(2 * ttl)
+		if _, err := s.statSession("kept", 100); err != nil {
+			s.fail("stat of a session whose TTL a lost commit has removed: %v", err)
+		}
+		s.createExpiringSession("kept", ttl)
+		s.requireExpiration("kept", s.scheduler.Elapsed()+ttl+5*time.Second)
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/keyspace"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/router"
@@ -28,6 +29,8 @@ type turn struct {
 	id string
 	// epochs holds the acknowledged ones.
 	epochs []uint64
+	// isRestored is true once a restore has discarded the history of the turn.
+	isRestored bool
 }
 
 // selectTurns has its own generator, so that the other settings of a seed do not depend on it.
@@ -233,29 +236,33 @@ func (c *client) statTurn(t *turn) (*pb.StatResponse, error) {
 	return head, err
 }
 
-// endTTLSuspension commits to a session that a restore keeps for a day, after which its TTL applies again.
-func (c *client) endTTLSuspension(sessionID string, head *pb.StatResponse) error {
-	hash := uint64(keyspace.HashSessionID(sessionID))
+// endTTLSuspension commits to a session that a restore or recovery keeps for a day, after which its TTL applies again.
+func (c *client) endTTLSuspension(t *turn, head *pb.StatResponse) error {
+	hash := uint64(keyspace.HashSessionID(t.id))
 	hashRange := keyspace.Range{First: hash, Last: hash}
 	state, err := bucket.LoadOverlappingState(context.Background(), c.store.content, hashRange)
-	if err != nil || head.Version > format.GetSuspendedVersion(state.Manifests[0]) ||
+	if err != nil || head.Version > state.Manifests[0].HistoryVersion ||
 		format.GetRemainingTTLSuspension(state.Manifests[0]) == 0 {
 		return err
 	}
 	ctx, cancel := sched.WithTimeout(context.Background(), c.main, c.timeout)
 	defer cancel()
-	_, err = c.getRouter().Commit(ctx, &pb.CommitRequest{SessionId: sessionID, ExpectedVersion: &head.Version})
+	_, err = c.getRouter().Commit(ctx, &pb.CommitRequest{SessionId: t.id, ExpectedVersion: &head.Version})
+	if t.isRestored { // The history lacks the writes that this one follows.
+		c.operations = slices.DeleteFunc(c.operations, func(o history.Operation) bool { return o.SessionID == t.id })
+	}
 	return err
 }
 
 func (c *client) endTTLSuspensions() {
 	for _, t := range c.turns {
+		t.isRestored = true
 		c.waitUntil("the end of the suspension of "+t.id, func() error {
 			head, err := c.statTurn(t)
 			if head.GetTtlMs() == 0 {
 				return err
 			}
-			return c.endTTLSuspension(t.id, head)
+			return c.endTTLSuspension(t, head)
 		})
 	}
 }
@@ -268,7 +275,7 @@ func (c *client) waitForExpirations() {
 			// A commit that a fast clock has dated expires that much later.
 			isPostponed := head.GetUpdateTime() > c.main.Now().Add(recoveryTimeout/2).UnixMicro()
 			if head.GetTtlMs() > 0 && !isPostponed {
-				return errors.Join(fmt.Errorf("it has the head %v", head), c.endTTLSuspension(t.id, head))
+				return errors.Join(fmt.Errorf("it has the head %v", head), c.endTTLSuspension(t, head))
 			}
 			return err
 		})

@@ -116,8 +116,6 @@ type Manifest struct {
 	DedupWatermarkGaps []*TimeGap `protobuf:"bytes,80,rep,name=dedup_watermark_gaps,json=dedupWatermarkGaps,proto3" json:"dedup_watermark_gaps,omitempty"`
 	// Sorted by ascending time and descending age.
 	ClockSamples []*ClockSample `protobuf:"bytes,81,rep,name=clock_samples,json=clockSamples,proto3" json:"clock_samples,omitempty"`
-	// The history_version of the restore that has suspended the TTLs. Release 0.5.0 discards it.
-	SuspendedVersion uint64 `protobuf:"varint,82,opt,name=suspended_version,json=suspendedVersion,proto3" json:"suspended_version,omitempty"`
 	// The last_commit_time of the last flush that had a run.
 	LastCommitTime int64 `protobuf:"varint,73,opt,name=last_commit_time,json=lastCommitTime,proto3" json:"last_commit_time,omitempty"`
 	// Up to 16 consecutive histories that precede history_version, oldest first. Release 0.3 discards them.
@@ -287,13 +285,6 @@ func (x *Manifest) GetClockSamples() []*ClockSample {
 		return x.ClockSamples
 	}
 	return nil
-}
-
-func (x *Manifest) GetSuspendedVersion() uint64 {
-	if x != nil {
-		return x.SuspendedVersion
-	}
-	return 0
 }
 
 func (x *Manifest) GetLastCommitTime() int64 {
@@ -1819,7 +1810,7 @@ var File_qcommit_internal_format_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\xb1\b\n" +
+	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x84\b\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1845,8 +1836,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
 	"dedup_loss\x18\x1f \x01(\v2\x1b.qcommit.internal.DedupLossR\tdedupLoss\x12K\n" +
 	"\x14dedup_watermark_gaps\x18P \x03(\v2\x19.qcommit.internal.TimeGapR\x12dedupWatermarkGaps\x12B\n" +
-	"\rclock_samples\x18Q \x03(\v2\x1d.qcommit.internal.ClockSampleR\fclockSamples\x12+\n" +
-	"\x11suspended_version\x18R \x01(\x04R\x10suspendedVersion\x12(\n" +
+	"\rclock_samples\x18Q \x03(\v2\x1d.qcommit.internal.ClockSampleR\fclockSamples\x12(\n" +
 	"\x10last_commit_time\x18I \x01(\x03R\x0elastCommitTime\x12F\n" +
 	"\x11earlier_histories\x18J \x03(\v2\x19.qcommit.internal.HistoryR\x10earlierHistories\"1\n" +
 	"\aTimeGap\x12\x14\n" +

@@ -38,7 +38,6 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.HistoryVersion = m.HistoryVersion
 	r.ExpiryWindow = m.ExpiryWindow
 	r.DedupLoss = m.DedupLoss.CloneVT()
-	r.SuspendedVersion = m.SuspendedVersion
 	r.LastCommitTime = m.LastCommitTime
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*Run, len(rhs))
@@ -588,13 +587,6 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SuspendedVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspendedVersion))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x90
 	}
 	if len(m.ClockSamples) > 0 {
 		for iNdEx := len(m.ClockSamples) - 1; iNdEx >= 0; iNdEx-- {
@@ -2268,9 +2260,6 @@ func (m *Manifest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.SuspendedVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspendedVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3422,25 +3411,6 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 82:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedVersion", wireType)
-			}
-			m.SuspendedVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SuspendedVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7468,25 +7438,6 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 82:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedVersion", wireType)
-			}
-			m.SuspendedVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SuspendedVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

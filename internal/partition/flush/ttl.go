@@ -21,7 +21,7 @@ import (
 //     versionAges of this term or, for a flushed commit, from the clock samples of the manifest.
 //  2. A delete expects the candidate's version, so a later commit keeps the session.
 //  3. Each run and memtable knows its earliest deadline, and is not scanned before it.
-//  4. After a restore that has replaced a cluster, a session without a newer commit stays for format.TTLSuspension.
+//  4. After a restore or recovery that can drop commits, a session without a newer one stays for format.TTLSuspension.
 type ttlExpirer struct {
 	*maintenance
 	hasChanged sched.Signal
@@ -179,8 +179,7 @@ func (v *ttlView) getSuspension() ttlSuspension {
 	if remaining <= 0 {
 		return ttlSuspension{}
 	}
-	endTime := v.wallTime.Add(remaining).UnixMicro()
-	return ttlSuspension{lastVersion: format.GetSuspendedVersion(v.manifest), endTime: endTime}
+	return ttlSuspension{lastVersion: v.manifest.HistoryVersion, endTime: v.wallTime.Add(remaining).UnixMicro()}
 }
 
 // isOldEnough is rules 1 and 4 of ttlExpirer.

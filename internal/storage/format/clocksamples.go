@@ -1,7 +1,6 @@
 package format
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -27,13 +26,6 @@ func GetExpiryTime(manifest *Manifest, wallTime time.Time, lifetime time.Duratio
 // SuspendExpiry makes GetExpiryTime precede all commit times until the partition has run for the respective lifetime.
 func SuspendExpiry(manifest *Manifest) {
 	manifest.ClockSamples = []*formatpb.ClockSample{{Time: 1}}
-	manifest.SuspendedVersion = manifest.HistoryVersion
-}
-
-// GetSuspendedVersion returns the highest version of a session whose TTL SuspendExpiry has suspended. A later recovery
-// does not raise it.
-func GetSuspendedVersion(manifest *Manifest) uint64 {
-	return cmp.Or(manifest.SuspendedVersion, manifest.HistoryVersion)
 }
 
 // GetRemainingTTLSuspension returns 0 once the manifest has recorded TTLSuspension since SuspendExpiry, or without that

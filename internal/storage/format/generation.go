@@ -7,6 +7,7 @@ func StartGeneration(manifest *Manifest, generation, random, logIndex uint64) *M
 	result := copyManifest(manifest, logIndex)
 	result.Generation, result.Fence = max(generation, manifest.Generation+1), nil
 	StartHistory(result, DrawHistoryVersion(GetVersionCounter(manifest), random))
+	SuspendExpiry(result) // The lost replicas may have had a newer commit of any session.
 	for index, batch := range result.DeleteList {
 		if batch.Replacements != nil && batch.Replacements.Writer == nil {
 			result.DeleteList[index] = batch.CloneVT()

@@ -47,11 +47,3 @@ func TestRecoveryKeepsProtectionAgainstClockJump(t *testing.T) {
 		t.Errorf("GetExpiryTime = %v after a recovery; expected at most %v", expiryTime, commitTime)
 	}
 }
-
-func TestRecoveryDoesNotExtendSuspensionToNewSessions(t *testing.T) {
-	restored := &Manifest{HistoryVersion: 1000, LastVersion: 1005}
-	SuspendExpiry(restored)
-	if version := GetSuspendedVersion(StartGeneration(restored, 3, 0, 9)); version != 1000 {
-		t.Errorf("the suspended version after a recovery is %d, expected 1000", version)
-	}
-}

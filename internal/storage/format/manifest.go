@@ -118,8 +118,6 @@ func copyManifest(manifest *Manifest, logIndex uint64) *Manifest {
 		ExpiryWindow: manifest.ExpiryWindow, DedupLoss: manifest.DedupLoss,
 		DedupWatermarkGaps: manifest.DedupWatermarkGaps, ClockSamples: manifest.ClockSamples,
 		LastCommitTime: manifest.LastCommitTime, EarlierHistories: manifest.EarlierHistories,
-		SuspendedVersion: manifest.SuspendedVersion,
-
 		Runs:          slices.Clone(manifest.Runs),
 		DedupSections: slices.Clone(manifest.DedupSections),
 		DeleteList:    slices.Clone(manifest.DeleteList), InheritedReplacements: manifest.InheritedReplacements,
