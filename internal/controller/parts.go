@@ -134,7 +134,12 @@ func (a *Agent) CheckPreviousAddress(ctx context.Context) error {
 	return a.ownership.CheckPreviousAddress(ctx)
 }
 
-// WaitForRecoveryDecision is ownership.Monitor.WaitForRecoveryDecision. It precedes Run.
+// IsNamedByRecovery is ownership.Monitor.IsNamedByRecovery.
+func (a *Agent) IsNamedByRecovery(ctx context.Context) bool {
+	return a.ownership.IsNamedByRecovery(ctx)
+}
+
+// WaitForRecoveryDecision is ownership.Monitor.WaitForRecoveryDecision. It may precede Run.
 func (a *Agent) WaitForRecoveryDecision(ctx context.Context) {
 	a.ownership.WaitForRecoveryDecision(ctx)
 }

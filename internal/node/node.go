@@ -152,7 +152,9 @@ func (n *Node) open() (err error) {
 	n.verifier = rollback.NewVerifier(rollback.Options{
 		Runtime: c.Runtime, Log: n.log, Store: store, Logger: c.Logger,
 		GetNodeID: func() uint64 { return n.host.NodeID() }, GetClusterID: func() uint64 { return n.host.ClusterID() },
-		StopNode: func(err error) { n.host.Fail(err) },
+		IsNamedByRecovery:       func(ctx context.Context) bool { return n.agent.IsNamedByRecovery(ctx) },
+		WaitForRecoveryDecision: func(ctx context.Context) { n.agent.WaitForRecoveryDecision(ctx) },
+		StopNode:                func(err error) { n.host.Fail(err) },
 	})
 	if err := n.openShards(store); err != nil {
 		return err

@@ -65,21 +65,34 @@ func TestNodesThatStartDuringRecoverLoseNoCommit(t *testing.T) {
 		for _, isIsolated := range []bool{false, true} {
 			t.Run(fmt.Sprint(step, " isolated=", isIsolated), func(t *testing.T) {
 				runScenario(t, useCurrentBinaries, func(s *scenario) {
-					s.startFollowersDuringRecover(step, isIsolated)
+					s.startFollowersDuringRecover(step, isIsolated, func(m *machine) func() { return m.holdDown(false) })
 				})
 			})
 		}
 	}
 }
 
-func (s *scenario) startFollowersDuringRecover(step string, isIsolated bool) {
+func TestNodesThatResumeDuringRecoverLoseNoCommit(t *testing.T) {
+	for _, step := range []string{"list " + format.ManifestPrefix, "put revoked/"} {
+		t.Run(step, func(t *testing.T) {
+			runScenario(t, useCurrentBinaries, func(s *scenario) {
+				s.startFollowersDuringRecover(step, true, func(m *machine) func() {
+					m.process.Pause()
+					return m.process.Resume
+				})
+			})
+		})
+	}
+}
+
+func (s *scenario) startFollowersDuringRecover(step string, isIsolated bool, stop func(*machine) (release func())) {
 	s.waitUntilBucketIsIdle()
 	unblock := func() {}
 	if isIsolated {
 		unblock = s.isolateMachine(s.a)
 		s.sleep(2 * exclusionDelay) // B and C then start without A.
 	}
-	releaseB, releaseC := s.b.holdDown(false), s.c.holdDown(false)
+	releaseB, releaseC := stop(s.b), stop(s.c)
 	s.sleep(5 * time.Second)
 	hasStarted, isRequestStored := false, false
 	s.store.intercept = func(call storeCall) storeOutcome {

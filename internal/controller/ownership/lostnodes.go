@@ -21,7 +21,7 @@ var errOldReleaseAnswers = channel.NewRefusal("a node of an older release answer
 	"one of the named nodes; no group was changed; stop the named nodes and upgrade the others")
 
 // LossRequest asks through the store whether the nodes that a recovery declares lost are running, as they can be behind
-// a network partition. While it is stored, none of them that reads the store at its start takes part in a group.
+// a network partition. While it is stored, none of them that starts or resumes with the store takes part in a group.
 type LossRequest struct {
 	monitor *Monitor
 	nodes   []*clustermap.Node
@@ -95,8 +95,14 @@ func (r *LossRequest) Delete(ctx context.Context) {
 	r.monitor.deleteTemporaryObjects(ctx, keys...)
 }
 
-// WaitForRecoveryDecision delays the start of a node that a stored LossRequest names. The recovery either reads this
-// node's answer and stops, or has revoked the node by the time that it deletes the request.
+// IsNamedByRecovery reports whether it has read a LossRequest that names this node.
+func (m *Monitor) IsNamedByRecovery(ctx context.Context) bool {
+	request, _ := readClusterRecord(ctx, m.store, takeoverRequestKey) // An unreachable store delays no node.
+	return slices.Contains(request.GetLostNodeIds(), m.options.NodeID)
+}
+
+// WaitForRecoveryDecision delays a node that starts or resumes while a stored LossRequest names it. The recovery either
+// reads this node's answer and stops, or has revoked the node by the time that it deletes the request.
 func (m *Monitor) WaitForRecoveryDecision(ctx context.Context) {
 	owner := m.guard.owner.Load()
 	if owner == nil {

@@ -14,7 +14,7 @@ import (
 // suspensionCheck treats a process that was suspended for timeouts.Takeover like one that starts. It could not
 // answer a restore or a recovery, so it reads the store's owner and its position record before it takes part in Raft.
 // If those reads do not succeed within timeouts.UnverifiedStart, a restored cluster has had the time to send its fence
-// notice, and the other members decide for each group.
+// notice, and the other members decide for each group. If a recovery names the node, it awaits that decision first.
 type suspensionCheck struct {
 	options      *Options
 	verifyRecord func(ctx context.Context) error
@@ -24,15 +24,32 @@ type suspensionCheck struct {
 	count, verifiedCount atomic.Uint64
 }
 
-// readRecord reports whether the record has stopped the node.
-func (c *suspensionCheck) readRecord(ctx context.Context, timeout time.Duration) (hasFailed bool) {
-	count := c.count.Load()
-	err := sched.RunWithTimeout(ctx, c.options.Runtime, timeout, func(ctx context.Context) error {
-		if err := c.options.Store.VerifyOwner(ctx); err != nil {
+var errRecoveryPending = errors.New("a recovery that names the node may yet revoke it")
+
+// verifyStore returns errRecoveryPending only if checksRecovery. It reads the request of a recovery before the record,
+// because a recovery deletes its request after the revocation.
+func (c *suspensionCheck) verifyStore(ctx context.Context, timeout time.Duration, checksRecovery bool) error {
+	return sched.RunWithTimeout(ctx, c.options.Runtime, timeout, func(ctx context.Context) error {
+		tasks := sched.NewGroup(c.options.Runtime, 0)
+		tasks.Go(func() error { return c.options.Store.VerifyOwner(ctx) })
+		isNamed := checksRecovery && c.options.IsNamedByRecovery(ctx)
+		if err := tasks.Wait(); isNamed {
+			return errRecoveryPending
+		} else if err != nil {
 			return err
 		}
 		return c.verifyRecord(ctx)
 	})
+}
+
+// readRecord reports whether the record has stopped the node.
+func (c *suspensionCheck) readRecord(ctx context.Context, timeout time.Duration) (hasFailed bool) {
+	count := c.count.Load()
+	err := c.verifyStore(ctx, timeout, true)
+	if errors.Is(err, errRecoveryPending) {
+		c.options.WaitForRecoveryDecision(ctx)
+		err = c.verifyStore(ctx, timeout, false)
+	}
 	if errors.Is(err, replication.ErrOldDisk) {
 		c.options.StopNode(err)
 		return true

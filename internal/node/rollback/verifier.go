@@ -37,6 +37,9 @@ type Options struct {
 	Logger  *slog.Logger
 	// GetClusterID returns 0 until the node has joined. RequestWrite must follow that change.
 	GetNodeID, GetClusterID func() uint64
+	// IsNamedByRecovery and WaitForRecoveryDecision are those of ownership.Monitor.
+	IsNamedByRecovery       func(ctx context.Context) bool
+	WaitForRecoveryDecision func(ctx context.Context)
 	// StopNode receives an error that wraps replication.ErrOldDisk.
 	StopNode func(error)
 }
