@@ -82,16 +82,23 @@ func (g *survivingGroup) hasReplica(nodeID uint64) bool {
 	return slices.ContainsFunc(g.replicas, func(replica survivingReplica) bool { return replica.node.Id == nodeID })
 }
 
+// isElectable reports whether replica is a voter whose log can have the entry of the membership. No other gets votes.
+func (g *survivingGroup) isElectable(replica survivingReplica) bool {
+	return slices.Contains(clustermap.GetVoterNodeIDs(g.membership), replica.node.Id) &&
+		replica.LastIndex >= g.membership.GetIndex() && replica.LastTerm >= g.membership.GetTerm()
+}
+
 func (r *recovery) hasLostQuorum(group *survivingGroup) bool {
 	return !group.hasQuorum(func(nodeID uint64) bool { return !r.isLost(nodeID) })
 }
 
-// waitsForLostVoter reports whether the other voters' nodes run and are a quorum, but too few of them have a log.
-// Voters that only wait in their rejoin check continue when they learn of the loss.
+// waitsForLostVoter reports whether the other voters' nodes run and are a quorum, but too few of them have a log, or
+// none isElectable. Voters that only wait in their rejoin check continue when they learn of the loss.
 func (r *recovery) waitsForLostVoter(group *survivingGroup) bool {
 	voterIDs := clustermap.GetVoterNodeIDs(group.membership)
+	canElect := group.hasQuorum(group.hasReplica) && slices.ContainsFunc(group.replicas, group.isElectable)
 	return slices.ContainsFunc(voterIDs, r.isLost) && !slices.ContainsFunc(voterIDs, r.isSilent) &&
-		!r.hasLostQuorum(group) && !group.hasQuorum(group.hasReplica) && r.observed.GetLeaderReport(group.record) == nil
+		!r.hasLostQuorum(group) && !canElect && r.observed.GetLeaderReport(group.record) == nil
 }
 
 func (r *recovery) needsForcing(group *survivingGroup) bool {

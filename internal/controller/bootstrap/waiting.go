@@ -48,7 +48,7 @@ func (r *recovery) findHistoryStart(group *survivingGroup) (survivingReplica, bo
 	}
 	newest := voters.findNewestReplica()
 	isOtherSurvivor := func(nodeID uint64) bool { return nodeID != newest.node.Id && !r.isLost(nodeID) }
-	return newest, !group.hasQuorum(isOtherSurvivor) && newest.LastIndex >= group.membership.GetIndex()
+	return newest, !group.hasQuorum(isOtherSurvivor) && group.isElectable(newest)
 }
 
 // inspectWaitingGroups adds the groups that continue by themselves once their replicas learn of the loss.
