@@ -13,7 +13,7 @@ whether the newest membership continues that log. If it does not, and the log ha
 
 | The membership is of | The log survives if |
 | --- | --- |
-| The same history | No known entry contradicts its committed ones. Raft has then carried them to the new voters. |
+| The same history | No known entry contradicts its committed ones, and no `recover` of a waiting group has continued from an older log. Raft has then carried them to the new voters. |
 | Another history | The survivor of the recovery that ended the log's history had a log at least as new |
 | Another cluster | Never |
 

@@ -67,7 +67,7 @@ func (s *GroupSet) ExtendLog(groupID uint64, forced ForcedLog) {
 	if g == nil || s.host.Err() != nil || len(g.membership.Members) == 0 || g.getLogEnd().term > forced.HighestTerm {
 		return
 	}
-	term, lastIndex := max(g.term, forced.HighestTerm)+TermGap, g.getLogEnd().index
+	term, lastIndex := max(g.term, forced.HighestTerm)+extensionTermGap, g.getLogEnd().index
 	g.appendRecoveryEntries(term, max(lastIndex, forced.StateIndex)+1, forced.Entries)
 	g.close()
 	s.loadGroup(g.log).rejoinCheck.start(false)

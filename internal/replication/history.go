@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
@@ -12,6 +14,10 @@ import (
 // so it reuses the indexes of the entries that only other nodes hold. The high bits of each term identify the history:
 // they are the generation of its recovery, or 0. See journal/last-copies.md.
 const historyShift = 32
+
+// extensionTermGap is the number of terms that GroupSet.ExtendLog skips. Such a recovery changes no membership, so it
+// keeps the history's ID, and the replicas recognize it by this gap.
+const extensionTermGap = 10 * TermGap
 
 // GetHistoryID returns the history that term belongs to. That of a later recovery is higher.
 func GetHistoryID(term uint64) uint64 { return term >> historyShift }
@@ -38,14 +44,37 @@ func ContinuesLog(membership *rpb.Membership, log *logstore.Group) bool {
 func ContinuesHistory(membership *rpb.Membership, log *logstore.Group) bool {
 	lastIndex, _ := log.LastIndex()    // It returns no error.
 	lastTerm, _ := log.Term(lastIndex) // The log has that index.
-	if lastIndex == 0 || membership.GetTerm() == 0 || GetHistoryID(lastTerm) == GetHistoryID(membership.Term) {
+	if lastIndex == 0 || membership.GetTerm() == 0 {
 		return true
 	}
 	end := logEnd{lastTerm, lastIndex}.toRejoinLogEnd()
-	return slices.ContainsFunc(membership.RecoveredLogEnds, func(survivor *rpb.EntryPosition) bool {
-		return GetHistoryID(survivor.Term) == GetHistoryID(lastTerm) &&
-			!logEnd{survivor.Term, survivor.Index}.toRejoinLogEnd().IsOlderThan(end)
-	})
+	isContinued := GetHistoryID(lastTerm) == GetHistoryID(membership.Term)
+	for _, survivor := range membership.RecoveredLogEnds {
+		switch {
+		case GetHistoryID(survivor.Term) != GetHistoryID(lastTerm):
+		case !logEnd{survivor.Term, survivor.Index}.toRejoinLogEnd().IsOlderThan(end):
+			isContinued = true
+		case lastTerm < survivor.Term+extensionTermGap:
+			return false // The log precedes that recovery, and is newer than its survivor's.
+		}
+	}
+	return isContinued
+}
+
+// recordExtension adds the end of the survivor's log to the membership if entry, which is the next to apply, is the
+// first of GroupSet.ExtendLog. The later memberships inherit it.
+func (g *Group) recordExtension(entry *raftpb.Entry) {
+	previousTerm := g.unverifiedQuorumStarts.appliedTerm
+	if entry.GetTerm() < previousTerm+extensionTermGap || GetHistoryID(entry.GetTerm()) != GetHistoryID(previousTerm) {
+		return
+	}
+	end := &rpb.EntryPosition{Term: previousTerm, Index: entry.GetIndex() - 1}
+	isRecorded := func(other *rpb.EntryPosition) bool { return other.Term == end.Term && other.Index == end.Index }
+	if !slices.ContainsFunc(g.membership.RecoveredLogEnds, isRecorded) { // A replay repeats the entry.
+		membership := g.membership.CloneVT()
+		membership.RecoveredLogEnds = append(membership.RecoveredLogEnds, end)
+		g.setMembership(membership)
+	}
 }
 
 // contradictsCommittedEntries reports whether the committed entry with term and index cannot be in one log with those

@@ -50,6 +50,10 @@ func TestMembershipContinuesOnlyLogsThatItsHistoryContains(t *testing.T) {
 	recoverFrom := func(ends ...*rpb.EntryPosition) *rpb.Membership {
 		return &rpb.Membership{Term: secondRecoveryTerm, Index: 100, RecoveredLogEnds: ends}
 	}
+	extendFrom := func(term, index uint64) *rpb.Membership {
+		ends := []*rpb.EntryPosition{{Term: term, Index: index}}
+		return &rpb.Membership{Term: term + extensionTermGap, Index: 100, RecoveredLogEnds: ends}
+	}
 	for name, test := range map[string]struct {
 		membership *rpb.Membership
 		expected   bool
@@ -62,6 +66,9 @@ func TestMembershipContinuesOnlyLogsThatItsHistoryContains(t *testing.T) {
 		"survivor of a later term": {recoverFrom(&rpb.EntryPosition{Term: 6, Index: 11}), true},
 		"shorter survivor":         {recoverFrom(&rpb.EntryPosition{Term: 5, Index: 10}), false},
 		"unknown survivor":         {recoverFrom(), false},
+		"extended equal log":       {extendFrom(5, 11), true},
+		"extended shorter log":     {extendFrom(5, 10), false},
+		"extended earlier term":    {extendFrom(4, 12), false},
 		"second recovery": {recoverFrom(
 			&rpb.EntryPosition{Term: 5, Index: 10}, &rpb.EntryPosition{Term: firstRecoveryTerm, Index: 50}), false},
 	} {

@@ -188,6 +188,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 			continue // An earlier call applied it, or a snapshot has overtaken the message.
 		}
 		g.appliedIndex = entry.GetIndex()
+		g.recordExtension(entry)
 		g.unverifiedQuorumStarts.recordAppliedEntry(entry)
 		if entry.GetType() != raftpb.EntryNormal {
 			g.failOnError(g.applyMembership(entry))

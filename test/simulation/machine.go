@@ -27,7 +27,10 @@ type machine struct {
 	recorder *syncRecorder
 	// hasRestarted is true from the end of a process until the cluster stays healthy.
 	hasRestarted bool
-	lastNodeID   uint64
+	// formerNodeID is the ID that preceded lastNodeID, or 0.
+	lastNodeID, formerNodeID uint64
+	// permittedLogName is empty, or the directory of a kept log that the operator removes.
+	permittedLogName string
 	// isDeclaredLost is true once recover has been told that the disk of this removed machine is gone.
 	isDeclaredLost bool
 	// firstBackup is the disk before the cluster was initialized, or nil.
@@ -145,6 +148,9 @@ func (m *machine) runNode(config node.Config) error {
 	started, err := node.Start(config)
 	if err != nil {
 		return err
+	}
+	if started.Host().NodeID() != m.lastNodeID {
+		m.formerNodeID = m.lastNodeID
 	}
 	m.node, m.isDiskNew, m.lastNodeID = started, false, started.Host().NodeID()
 	m.startListener()

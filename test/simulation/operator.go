@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
@@ -23,6 +24,7 @@ func (sim *simulatedCluster) startOperator() {
 			sim.sleep(operatorInterval)
 			isHealthy := sim.checkReplication() == nil
 			for _, m := range sim.machines {
+				m.removeKeptLog()
 				if !isHealthy {
 					delete(healthyNodes, m)
 					continue
@@ -75,6 +77,7 @@ func (sim *simulatedCluster) declareLost(caller *machine, nodeID uint64) error {
 	recovery := history.NewRecovery(history.Call{CallTime: int64(sim.scheduler.Elapsed())})
 	sim.operations = append(sim.operations, recovery)
 	generation := sim.readHighestGeneration()
+	sim.noteLogsOfLostNode(nodeID)
 	response, err := sim.callRecover(caller, request)
 	hasNoGroups := err == nil && len(response.WaitingGroups) == 0 && len(response.Groups) == 0
 	if hasNoGroups || sim.readHighestGeneration() == generation {
@@ -87,6 +90,28 @@ func (sim *simulatedCluster) declareLost(caller *machine, nodeID uint64) error {
 		sim.fail("the loss of node %016x alone made recover force the groups %v", nodeID, response.Groups)
 	}
 	return err
+}
+
+// noteLogsOfLostNode permits the machine that has had nodeID to keep its retired log. If that is newer than the
+// survivor's, no node can know that its last entries were not acknowledged.
+func (sim *simulatedCluster) noteLogsOfLostNode(nodeID uint64) {
+	for _, m := range sim.machines {
+		for _, name := range m.disk.ListFiles() {
+			directory, _, _ := strings.Cut(name, "/")
+			if suffix, isRetired := strings.CutPrefix(directory, "retired-wal-"); isRetired && m.formerNodeID == nodeID {
+				m.permittedLogName = "diverged-wal-" + suffix
+			}
+		}
+	}
+}
+
+// removeKeptLog follows the runbook for a log that noteLogsOfLostNode has permitted.
+func (m *machine) removeKeptLog() {
+	isKept := func(name string) bool { return strings.HasPrefix(name, m.permittedLogName+"/") }
+	if m.permittedLogName != "" && slices.ContainsFunc(m.disk.ListFiles(), isKept) {
+		_ = m.disk.Remove(m.permittedLogName) // The next call repeats it.
+		m.sim.countEvent("log of a lost node kept")
+	}
 }
 
 func (sim *simulatedCluster) readHighestGeneration() uint64 {

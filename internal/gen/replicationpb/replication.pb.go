@@ -339,7 +339,7 @@ type Membership struct {
 	OutgoingReplicaId uint64 `protobuf:"fixed64,5,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
 	// The nodes that were declared lost when this or an earlier membership was forced.
 	LostNodeIds []uint64 `protobuf:"fixed64,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	// The last entry of the survivor's log at each of those recoveries.
+	// The last entry of the survivor's log at each of those recoveries, and at each that kept the membership.
 	RecoveredLogEnds []*EntryPosition `protobuf:"bytes,7,rep,name=recovered_log_ends,json=recoveredLogEnds,proto3" json:"recovered_log_ends,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
