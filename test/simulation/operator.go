@@ -98,7 +98,8 @@ func (sim *simulatedCluster) noteLogsOfLostNode(nodeID uint64) {
 	for _, m := range sim.machines {
 		for _, name := range m.disk.ListFiles() {
 			directory, _, _ := strings.Cut(name, "/")
-			if suffix, isRetired := strings.CutPrefix(directory, "retired-wal-"); isRetired && m.formerNodeID == nodeID {
+			suffix, isRetired := strings.CutPrefix(directory, "retired-wal-")
+			if isRetired && m.formerNodeID == nodeID {
 				m.permittedLogName = "diverged-wal-" + suffix
 			}
 		}

@@ -65,7 +65,8 @@ func TestNodesThatStartDuringRecoverLoseNoCommit(t *testing.T) {
 		for _, isIsolated := range []bool{false, true} {
 			t.Run(fmt.Sprint(step, " isolated=", isIsolated), func(t *testing.T) {
 				runScenario(t, useCurrentBinaries, func(s *scenario) {
-					s.startFollowersDuringRecover(step, isIsolated, func(m *machine) func() { return m.holdDown(false) })
+					stop := func(m *machine) func() { return m.holdDown(false) }
+					s.startFollowersDuringRecover(step, isIsolated, stop)
 				})
 			})
 		}
