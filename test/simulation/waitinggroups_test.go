@@ -19,7 +19,7 @@ func (s *scenario) recoverWithoutDamagedLog(damaged marker, startB func()) {
 	releaseB()
 	releaseC()
 	s.sleep(20 * time.Second)
-	s.requireSuccess(s.recoverWithoutNodes(s.a, s.c))
+	s.requireSuccess(s.declareLost(s.a, s.c.formerNodeID))
 }
 
 // Only C and the replaced disk of B have the commit, and C has not recorded that it is committed.
@@ -38,7 +38,11 @@ func TestRecoverOfWaitingGroupsKeepsDamagedLogWithLostCommit(t *testing.T) {
 			s.store.outageCount--
 			releaseA()
 		})
-		s.requireAbandonedCopies(value, 1)
+		s.waitForProblemCode("abandoned_log")
+		if count := s.countAbandonedCopies(value); count != 1 {
+			s.fail("%d abandoned logs hold the acknowledged commit, expected 1", count)
+		}
+		s.startOperator() // The final checks require that it deletes the log.
 	})
 }
 
