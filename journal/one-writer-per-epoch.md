@@ -21,7 +21,7 @@
 | A deduplication record for each sequence | Rejected. That is the cost and the time limit of a commit ID, which sequences exist to avoid. |
 | Search the memtable for the sequence's record | Rejected. A flush can take it at any moment, so a retry would succeed only sometimes. |
 | Fingerprints of the last 4, for everyone | Rejected. It adds 16 bytes to a record of 28, and a writer with more commits in flight would fail in a failover. |
-| Fingerprints of the last 8, except for writer objects | Chosen. The first decision makes them needless there, so the main path grows by 1 byte. |
+| Fingerprints of the last 8, except for writer objects | Chosen. The first decision seemed to make them needless there, but [a gateway of 0.5.0 needs the last 4](bug-old-gateway-fails-new-writer.md). |
 
 The fingerprints follow the sequence inside the writer's extension. A tag of their own was the first idea, but release 0.5.0 keeps an unknown tag while it advances the sequence, which would have
 shifted them. It drops the end of a value that it knows. So no new format version is needed, and their absence shows that 0.5.0 has written last. Such a sequence is not compared, because its

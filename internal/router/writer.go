@@ -15,7 +15,7 @@ import (
 
 // The defaults of the WriterOptions fields.
 const (
-	DefaultWriterInFlightCount = 4
+	DefaultWriterInFlightCount = backend.DefaultWriterInFlightCount
 	DefaultWriterBufferedBytes = 4 << 20
 )
 

@@ -64,15 +64,18 @@ func checkRepeatedContent(write *backend.Write, values *format.ExtensionValues) 
 	options, fingerprints := &write.Extensions, &values.Fingerprints
 	isMatch, isFound := fingerprints.CompareFingerprint(values.Sequence-options.Sequence, uint32(write.Fingerprint))
 	switch {
-	case isMatch, options.OwnsEpoch && fingerprints.IsEmpty():
+	case isMatch:
 		return nil
-	case !fingerprints.IsRecorded:
+	case fingerprints.GetCount() == 0:
 		// A leader of release 0.5.0 has applied the sequence. Its writers must survive the rolling upgrade.
 		return nil
 	case isFound:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
 			"sequence %d was already used for a different request to session %q, which expects %d",
 			options.Sequence, write.SessionID, values.Sequence+1)
+	case options.OwnsEpoch && fingerprints.GetCount() < format.MaxSequenceFingerprintCount:
+		// Only a commit of the owner drops a fingerprint before that count.
+		return nil
 	}
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"sequence %d was already used, and session %q, which expects %d, can no longer compare its content; "+
@@ -100,12 +103,14 @@ func ApplyOptions(write *backend.Write, newEpoch uint64, values *format.Extensio
 	switch {
 	case options.AcquiresWriter:
 		values.SetWriter(newEpoch)
-	case options.OwnsEpoch:
-		values.Sequence = options.Sequence
-		values.Fingerprints.SkipFingerprint()
 	case options.Sequence != 0:
+		maxCount := uint8(format.MaxSequenceFingerprintCount)
+		if options.OwnsEpoch {
+			// A gateway of release 0.5.0 drops OwnsEpoch from a retry, which then needs its fingerprint.
+			maxCount = backend.DefaultWriterInFlightCount
+		}
 		values.Sequence = options.Sequence
-		values.Fingerprints.AddFingerprint(options.Sequence, uint32(write.Fingerprint))
+		values.Fingerprints.AddFingerprint(options.Sequence, uint32(write.Fingerprint), maxCount)
 	}
 	if options.TTLMilliseconds != nil {
 		values.TTLMilliseconds = *options.TTLMilliseconds

@@ -141,13 +141,33 @@ func TestOnlyTheOwnerOfAnEpochRepeatsSequencesWithoutFingerprints(t *testing.T) 
 	for sequence := uint64(1); sequence <= 20; sequence++ {
 		describeSequence(e, sequence, "a", true)
 	}
-	actual := [2]string{describeSequence(e, 1, "a", true), describeSequence(e, 20, "other", false)}
+	actual := [2]string{describeSequence(e, 1, "a", true), describeSequence(e, 16, "other", false)}
 	if expected := [2]string{"duplicate", "outcome_unknown"}; actual != expected {
 		t.Errorf("the owner and another caller got %q, expected %q", actual, expected)
 	}
 	describeSequence(e, 21, "a", false)
-	if actual := describeSequence(e, 20, "other", false); actual != "outcome_unknown" {
+	if actual := describeSequence(e, 16, "other", false); actual != "outcome_unknown" {
 		t.Errorf("after its own sequence, another caller got %q, expected outcome_unknown", actual)
+	}
+}
+
+func TestWriterObjectSurvivesAGatewayThatDropsOwnsEpoch(t *testing.T) {
+	stored := format.ExtensionValues{WriterEpoch: 1005}
+	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
+	for lastSequence := uint64(1); lastSequence <= 30; lastSequence++ {
+		describeSequence(e, lastSequence, fmt.Sprint(lastSequence), lastSequence%10 < 6)
+		for distance := range min(lastSequence, backend.DefaultWriterInFlightCount) {
+			sequence := lastSequence - distance
+			for _, ownsEpoch := range []bool{false, true} {
+				actual := [2]string{
+					describeSequence(e, sequence, fmt.Sprint(sequence), ownsEpoch),
+					describeSequence(e, sequence, "other", ownsEpoch),
+				}
+				if expected := [2]string{"duplicate", "commit_id_reused"}; actual != expected {
+					t.Errorf("sequence %d of %d: got %q, expected %q", sequence, lastSequence, actual, expected)
+				}
+			}
+		}
 	}
 }
 
@@ -211,7 +231,7 @@ func TestLeaderThatHasMissedTheFinalizationContinuesOnlyExistingExtensions(t *te
 	}
 }
 
-func TestSequenceIsCheaperThanCommitID(t *testing.T) {
+func TestSequenceCostsNoMoreThanCommitID(t *testing.T) {
 	stored := format.ExtensionValues{WriterEpoch: 1 << 40, Sequence: 1000}
 	e := NewEvaluator(&extensionState{extensions: stored.Encode()}, 7)
 	request, r := newAppend(extensionOptions{WriterEpoch: 1 << 40, Sequence: 1001, OwnsEpoch: true}), new(Record)
@@ -224,8 +244,8 @@ func TestSequenceIsCheaperThanCommitID(t *testing.T) {
 	_, other := describeWrite(NewEvaluator(&extensionState{}, 7),
 		backend.Write{MessageCount: 1, HasCommitID: true, CommitIDTime: testCommitTime})
 	size, otherSize := len(AppendRecord(nil, 0, r, "", nil)), len(AppendRecord(nil, 0, &other, "", nil))
-	if allocationCount > 0 || size >= otherSize {
-		t.Errorf("a sequence takes %v allocations and %d bytes, expected none and fewer than a commit ID's %d",
+	if allocationCount > 0 || size > otherSize {
+		t.Errorf("a sequence takes %v allocations and %d bytes, expected none and at most a commit ID's %d",
 			allocationCount, size, otherSize)
 	}
 }

@@ -201,7 +201,7 @@ type CommitRequest struct {
 	// not flushed yet. It lets conditional commits be pipelined, before their versions are known.
 	ExpectedCommitId string `protobuf:"bytes,15,opt,name=expected_commit_id,json=expectedCommitId,proto3" json:"expected_commit_id,omitempty"`
 	// Only with sequence, and set by the SDKs' writer objects: nobody else uses writer_epoch, and no sequence is ever
-	// sent with two contents. The session then stores no fingerprint of the commit, and accepts a retry at any distance.
+	// sent with two contents. The session then keeps only 4 fingerprints, and accepts a retry at any distance.
 	OwnsEpoch     bool `protobuf:"varint,16,opt,name=owns_epoch,json=ownsEpoch,proto3" json:"owns_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

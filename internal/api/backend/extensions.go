@@ -15,6 +15,9 @@ const MaxTTL = 3653 * 24 * time.Hour
 // content of that many, so each can still be retried.
 const MaxPipelinedSequenceCount = 8
 
+// DefaultWriterInFlightCount is the default bound on the incomplete sequences of a writer object.
+const DefaultWriterInFlightCount = 4
+
 // FinalizationAdvice ends the refusal of ExtensionOptions by a cluster that is not finalized.
 const FinalizationAdvice = "upgrade every node, and run qcommit upgrade finalize"
 

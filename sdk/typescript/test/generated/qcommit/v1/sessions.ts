@@ -88,7 +88,7 @@ export interface CommitRequest {
   expectedCommitId: string;
   /**
    * Only with sequence, and set by the SDKs' writer objects: nobody else uses writer_epoch, and no sequence is ever
-   * sent with two contents. The session then stores no fingerprint of the commit, and accepts a retry at any distance.
+   * sent with two contents. The session then keeps only 4 fingerprints, and accepts a retry at any distance.
    */
   ownsEpoch: boolean;
 }
