@@ -45,11 +45,14 @@ func (r *sessionReader) fetchExtents(
 		})
 		if _, err := fetched.Wait(ctx, peerReadDelay); err != nil && !IsObjectDamage(err) && ctx.Err() == nil {
 			if cached, err := r.readReplicaCaches(fetchCtx, extents); err == nil {
-				return append(commits, cached...), nil
+				return append(commits, cached...), r.reserveRecords(ctx, len(commits)+len(cached), nil)
 			}
 		}
 	}
 	contents, err := fetched.Wait(ctx, sched.NoTimeout)
+	if err == nil {
+		err = r.reserveRecords(ctx, len(commits), extents)
+	}
 	if err != nil {
 		return nil, err
 	}

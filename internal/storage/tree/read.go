@@ -32,6 +32,8 @@ type sessionReader struct {
 	onDisk       commitcache.Session
 	// trimIndex is the index of the session's first message.
 	trimIndex uint64
+	// reservedSize is the argument of backend.ReserveLoadMemory.
+	reservedSize int
 }
 
 // ReadCommits returns the commits that hold the messages [low, high), or a prefix of them with about
@@ -49,9 +51,8 @@ func (t *Tree) ReadCommits(
 	}
 	reader := sessionReader{tree: t, sessionID: sessionID, sessionHash: keyspace.HashSessionID(sessionID), low: low}
 	page := selectPage(extents, sizeLimit)
-	var size, requestedSize, messageCount int64
+	var size, requestedSize int64
 	for _, extent := range page {
-		messageCount += int64(extent.NextIndex - extent.FirstIndex)
 		size += max(extent.Length, getPageShare(extent))
 		if !extent.HasRemovedMessages { // That is also set for an extent that reaches beyond [low, high).
 			requestedSize += extent.DecodedSize
@@ -63,11 +64,7 @@ func (t *Tree) ReadCommits(
 	if t.isMemoryView {
 		return reader.readFromMemory(page, extents)
 	}
-	// An extent does not state its number of commits. One commit of many messages can exceed the page.
-	commitCount := min(int(messageCount), 2*sizeLimit/backend.MessageOverhead)
-	if err := backend.ReserveCommitRecords(ctx, int(size), commitCount); err != nil {
-		return nil, err
-	}
+	reader.reservedSize = int(size)
 	reader.cacheVersion, reader.trimIndex = format.GetCacheVersion(t.manifest, head), head.FirstIndex
 	reader.onDisk = t.store.options.DiskCache.FindSession(ctx, sessionID, reader.cacheVersion)
 	reader.prefetchExtents(selectPage(extents[len(page):], prefetchedPageCount*sizeLimit))
@@ -160,6 +157,9 @@ func (r *sessionReader) readExtents(ctx context.Context, extents []RunExtent) ([
 		}
 		var cached []format.Commit
 		if end > start {
+			if err := r.reserveRecords(ctx, len(commits), extents[start:end]); err != nil {
+				return nil, err
+			}
 			cached = r.onDisk.ReadCommits(max(r.low, extents[start].FirstIndex), extents[end-1].NextIndex)
 		}
 		end = max(end, start+1)
@@ -172,6 +172,16 @@ func (r *sessionReader) readExtents(ctx context.Context, extents []RunExtent) ([
 	commits, err = r.fetchExtents(ctx, commits, remainingExtents, remainingRanges)
 	slices.SortFunc(commits, func(a, b format.Commit) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
 	return commits, err
+}
+
+// reserveRecords precedes the decoding of extents, in addition to commitCount commits. It does not precede their fetch,
+// because a few reads that wait for the store would then hold all response memory of their token.
+func (r *sessionReader) reserveRecords(ctx context.Context, commitCount int, extents []RunExtent) error {
+	for _, extent := range extents {
+		commitCount += int(extent.NextIndex - extent.FirstIndex) // An extent does not state its number of commits.
+	}
+	commitCount = min(commitCount, 2*backend.PageSize/backend.MessageOverhead) // One commit can exceed the page.
+	return backend.ReserveCommitRecords(ctx, r.reservedSize, commitCount)
 }
 
 // decodeExtents appends the commits of extents, whose bytes are contents. It adds them to the disk cache.

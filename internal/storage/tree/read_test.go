@@ -63,8 +63,13 @@ func TestUnreservedReadOfLargeSessionAllocatesLittle(t *testing.T) {
 	})
 }
 
-// recordingReservation has the largest reserved size.
-type recordingReservation struct{ size int }
+// recordingReservation has the largest reserved size, and its value at the start of a wait for the store.
+type recordingReservation struct{ size, storeWaitSize int }
+
+func (r *recordingReservation) StartStoreWait() error {
+	r.storeWaitSize = r.size
+	return nil
+}
 
 func (r *recordingReservation) Reserve(size, _ int) error {
 	r.size = max(r.size, size)
@@ -78,12 +83,17 @@ func TestReadReservesTheRecordsOfTinyCommits(t *testing.T) {
 			c.Append("tiny", c.NewMessages(1, 1)...)
 		}
 		c.Flush()
+		c.Restart()
 		current, reservation := acquireTree(c), new(recordingReservation)
 		defer current.Release()
 		ctx := backend.WithReadReservation(context.Background(), reservation)
 		commits, err := current.ReadCommits(ctx, "tiny", 0, commitCount, backend.PageSize)
 		if size := cap(commits) * int(unsafe.Sizeof(commits[0])); err != nil || size > reservation.size {
 			t.Errorf("the commits take %d bytes, with error %v; expected at most %d", size, err, reservation.size)
+		}
+		// Records that are reserved during an outage would take the memory of the reads that do not need the store.
+		if size := reservation.storeWaitSize; size == 0 || size > reservation.size/2 {
+			t.Errorf("%d bytes are reserved during the wait for the store; expected only those of the page", size)
 		}
 	})
 }
