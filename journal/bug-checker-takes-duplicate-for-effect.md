@@ -6,3 +6,9 @@
   was lost. Its third attempt came after the deduplication window and got `commit_id_reused`, which says that the request was applied earlier. The call had no effect, as reported.
 - **Fix:** the check accepts such an answer to a commit only if another call had received the same result before the attempt started. With only this change, the seed passes at `3728e5f`.
 - **Test:** that seed, which is valid only for that revision.
+
+## The same for a delete
+
+Seed 30110 at `40f6769e` replayed a delete that had been acknowledged 6 s earlier. The stored result was lost on its way, and the retry got `commit_id_reused`.
+The rule now covers deletes. Their results are not unique, but a second effect would still fail the history check, in which a commit ID takes effect once.
+With only this change the seed passes. `TestDeniedDeleteMayOnlyRepeatEarlierResult` tests the rule.

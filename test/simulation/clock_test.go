@@ -130,13 +130,16 @@ func TestSlowClockOfLeaderDeletesNoSessionWhileFollowerIsStopped(t *testing.T) {
 				s.pinnedMachine = s.a
 				var sessionID string
 				s.waitUntil("a commit on A", func() error {
-					// B can win every election of one partition, or receive it from the balancer after a fixed delay.
-					s.sleep(s.random.drawDuration(time.Second, 3*time.Second))
-					sessionID = drawElement(s.random, s.sessions...).id
-					_, err := s.writeSession(s.newAppend(sessionID), 1)
-					if err != nil {
-						s.b.holdDown(false)()
+					// B can win every election, and A then leads only once the balancer has moved a partition.
+					var err error
+					for attempt := range 10 * len(s.sessions) {
+						s.sleep(200 * time.Millisecond)
+						sessionID = s.sessions[attempt%len(s.sessions)].id
+						if _, err = s.writeSession(s.newAppend(sessionID), 1); err == nil {
+							return nil
+						}
 					}
+					s.b.holdDown(false)()
 					return err
 				})
 				s.pinnedMachine = nil

@@ -75,16 +75,18 @@ func (sim *simulatedCluster) declareLost(caller *machine, nodeID uint64) error {
 	}
 	request := &pb.RecoverRequest{LostNodes: []string{clustermap.FormatID(nodeID)}, Force: true}
 	recovery := history.NewRecovery(history.Call{CallTime: int64(sim.scheduler.Elapsed())})
+	index := len(sim.operations)
 	sim.operations = append(sim.operations, recovery)
 	generation := sim.readHighestGeneration()
 	sim.noteLogsOfLostNode(nodeID)
 	response, err := sim.callRecover(caller, request)
 	hasNoGroups := err == nil && len(response.WaitingGroups) == 0 && len(response.Groups) == 0
 	if hasNoGroups || sim.readHighestGeneration() == generation {
-		// The command has started no history, so it must not have ended a writer epoch.
-		sim.operations = slices.DeleteFunc(sim.operations, func(operation history.Operation) bool {
-			return operation.Kind == recovery.Kind && operation.Call == recovery.Call
-		})
+		// The command has started no history, so it must not have ended a writer epoch. Deleting its operation would
+		// invalidate the operationIndex of each later attempt.
+		if index < len(sim.operations) && sim.operations[index].Call == recovery.Call {
+			sim.operations[index].Error = "no_effect"
+		}
 	}
 	if len(response.GetGroups()) > 0 && !sim.isRecovering {
 		sim.fail("the loss of node %016x alone made recover force the groups %v", nodeID, response.Groups)

@@ -72,16 +72,17 @@ func (sim *simulatedCluster) checkDenial(sent *attempt) {
 	}
 }
 
-// repeatsEarlierResult reports whether another call had the result of the commit sent before that started. The node
+// repeatsEarlierResult reports whether another call had the result of the write sent before that started. The node
 // has then answered from its deduplication records, and sent had no effect.
 func (sim *simulatedCluster) repeatsEarlierResult(sent *attempt) bool {
-	return sent.request.hasCommitID() && sent.outcome.Commit != nil &&
+	return sent.request.hasCommitID() &&
 		slices.ContainsFunc(sim.attempts, func(earlier *attempt) bool {
 			return !earlier.isDenied && earlier.outcome != nil && earlier.operation.Error == "" &&
 				earlier.operation.ReturnTime < sent.operation.CallTime &&
 				earlier.request.getSessionID() == sent.request.getSessionID() &&
 				earlier.request.getCommitID() == sent.request.getCommitID() &&
-				proto.Equal(earlier.outcome.Commit, sent.outcome.Commit)
+				proto.Equal(earlier.outcome.Commit, sent.outcome.Commit) &&
+				proto.Equal(earlier.outcome.Delete, sent.outcome.Delete)
 		})
 }
 
