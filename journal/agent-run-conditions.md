@@ -28,12 +28,29 @@ concurrent run, unless the session has a marker. That error is explicit, and a r
 | Run | Evidence | Source |
 | --- | --- | --- |
 | Resumed without a token | Its first write answers a call, which the session must have. That write starts a view that never compacts. | `sessionPersistence.mjs` of 0.20 stores a pause's calls, and passes the receipt `null` afterwards. |
-| Behind `OpenAIResponsesCompactionSession` | It writes within its trace. Its first append takes the object's last read, and later reads do not count for a removal. | `run.mjs` reads before `withTrace`. The wrapper reads again between `responses.compact` and `clearSession`. |
+| Behind `OpenAIResponsesCompactionSession` | It writes within its spans, or stores a pause within its trace. Its first append takes the object's last read, and later reads do not count for a removal. | `run.mjs` reads before `withTrace`. The wrapper reads again between `responses.compact` and `clearSession`. |
 | Python 0.10 | It reads and writes in one `contextvars` context, and writes within a trace. | `run.py` awaits `prepare_input_with_session` and `save_result_to_session` in one task. |
 | Resumed in a failed run's `RunContext` | The context has a new rejection. After an approval, the run first appends without a receipt. | `RunState.reject` records it in the context. |
 
 Refusing every write without a token is stricter, but it would break the framework's documented way to resume. Treating each append after a read as a
 run's would refuse ordinary calls, which is why Python requires a trace.
+
+## A compaction that deletes the session
+
+`OpenAIResponsesCompactionSession` deletes the origin marker too, and also compacts at a pause, which removes the call that the resumed run answers.
+
+| Option | Result |
+| --- | --- |
+| Refuse the other runs | The first design. Valid runs failed after their tools had executed. |
+| Accept any session that has a summary | A session that was deleted, created again and compacted would pass. |
+| Let a run's `clearSession` truncate to the markers | It would close the gap between the two calls, but a hook's real deletion looks the same. |
+| **Store the origin and the pending calls again with the summary** | Chosen. It costs one read of the history for each compaction. |
+
+Only the last was built. An append in the gap between the two calls is still refused, and a deletion in it does not stop the summary.
+
+Python's wrapper does not check that the model has seen what it removes, so a resumed run must know what it has read. The items after its call show the
+appends of the pause, and a marker shows those before it. A marker at every pause would be exact, also for a lone assistant message, but would put a
+control message into every session with an approval.
 
 ### What the framework does not reveal
 

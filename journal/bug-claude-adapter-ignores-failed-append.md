@@ -6,7 +6,7 @@
   one call of 60 s. It catches every error, also that of its own `onError`, and only enqueues `mirror_error`. The store did not
   keep the batch either.
 - **Fix:** The store keeps the batch, and stores it in the background and before its next append or load. It discards the batch if
-  the transcripts have changed in any other way, because a late branch could hide a newer turn or recreate a deleted session. The
+  the transcripts have lost an entry or have another caller's message, because a late branch could hide a newer turn or recreate a deleted session. The
   manual's sample throws at `mirror_error`.
 - **Remaining:** A store cannot fail a query: the batcher ignores both a rejection and a call that never ends. So the turn is
   still lost if the process ends during the outage, or if another worker resumes the session first. Only the application's check

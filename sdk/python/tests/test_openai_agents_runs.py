@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import threading
 from types import SimpleNamespace
 
@@ -139,7 +140,7 @@ async def test_resumed_run_stores_its_items_only_in_its_conversation(
     assert (items == [OTHER]) if deletion_time else (len(items), items[-1]["id"]) == (5, "reply")
 
 
-def wrap_session(session, action=do_nothing):
+def wrap_session(session, action=do_nothing, should_compact=True):
     async def compact_items(**_):
         await action()
         return SimpleNamespace(output=[SUMMARY])
@@ -149,7 +150,7 @@ def wrap_session(session, action=do_nothing):
         session,
         client=SimpleNamespace(responses=SimpleNamespace(compact=compact_items)),
         compaction_mode="input",
-        should_trigger_compaction=lambda _: True,
+        should_trigger_compaction=lambda _: should_compact,
     )
 
 
@@ -196,6 +197,70 @@ async def test_item_that_arrives_within_a_compaction_follows_the_summary(other_s
 
     await run_compacting_turn(wrap_session(InterruptedSession(session_id, client)))
     assert await other_session.get_items() == [SUMMARY, OTHER]
+
+
+async def test_run_continues_after_the_compactions_of_other_runs(session, other_session):
+    async def compact_session():
+        for _ in range(2):
+            await asyncio.create_task(run_compacting_turn(wrap_session(other_session)))
+
+    await run_turn(session, compact_session)
+    assert [item["type"] for item in await session.get_items()] == ["compaction", "message"]
+
+
+async def pause_run(session, action=do_nothing, should_compact=True):
+    """Return a function that approves the call, and resumes the run behind a wrapper that compacts."""
+
+    @agents.function_tool(needs_approval=True)
+    def pay() -> str:
+        return "paid"
+
+    async def resume_run():
+        agent.model = IdentifyingModel([create_answer("reply")], do_nothing)
+        state = await agents.RunState.from_string(agent, paused_run.to_state().to_string())
+        state.approve(state.get_interruptions()[0])
+        await agents.Runner.run(agent, state, session=wrap_session(session))
+
+    call = ResponseFunctionToolCall(type="function_call", call_id="1", name="pay", arguments="{}")
+    agent = agents.Agent(name="test", model=IdentifyingModel([call], action), tools=[pay])
+    paused_run = await agents.Runner.run(agent, "question", session=wrap_session(session, do_nothing, should_compact))
+    return resume_run
+
+
+@pytest.mark.parametrize("compacts_at_pause", [False, True])
+async def test_resumed_run_compacts(session, compacts_at_pause):
+    resume_run = await pause_run(session, should_compact=compacts_at_pause)
+    assert (await session.get_items() == [SUMMARY]) == compacts_at_pause
+    await resume_run()
+    assert await session.get_items() == [SUMMARY]
+
+
+@pytest.mark.parametrize("change", ["append before pause", "append", "append after summary", "compaction"])
+async def test_resumed_run_stores_its_turn_but_removes_no_unread_item(session, other_session, change):
+    add_item = functools.partial(other_session.add_items, [OTHER])
+    action = add_item if change == "append before pause" else do_nothing
+    resume_run = await pause_run(session, action, should_compact=change == "append after summary")
+    if change != "append before pause":
+        await (run_compacting_turn(wrap_session(other_session)) if change == "compaction" else add_item())
+    items = await other_session.get_items()
+    with pytest.raises(qcommit.HistoryChangedError, match="removed no item"):
+        await resume_run()
+    assert (await other_session.get_items())[:-2] == items
+
+
+async def test_compaction_at_a_pause_removes_no_unread_item(session, other_session):
+    with pytest.raises(qcommit.HistoryChangedError, match="removed no item"):
+        await pause_run(session, lambda: other_session.add_items([OTHER]))
+    assert OTHER in await other_session.get_items()
+
+
+async def test_resumed_run_stores_nothing_in_a_recreated_and_compacted_session(session, other_session):
+    resume_run = await pause_run(session)
+    await other_session.clear_session()
+    await run_compacting_turn(wrap_session(other_session))
+    with pytest.raises(qcommit.HistoryChangedError, match="lacks the tool calls"):
+        await resume_run()
+    assert await other_session.get_items() == [SUMMARY]
 
 
 def create_write(adapter_name, client, session_id):

@@ -69,8 +69,12 @@ export function findOriginVersion({ messages }: History): number | undefined {
  * does, and they tell concurrent runs that the conversation continues. `clearSession` and `replaceItems` remove them.
  */
 export function markOrigin(history: History): string[] {
-  if (history.version === 0 || findOriginVersion(history) !== undefined) return [];
-  return [encodeControl("transaction", originId, String(Math.min(history.rewriteVersion, history.version)))];
+  return history.version === 0 || findOriginVersion(history) !== undefined ? [] : [encodeOrigin(history)];
+}
+
+export function encodeOrigin(history: History): string {
+  const version = findOriginVersion(history) ?? Math.min(history.rewriteVersion, history.version);
+  return encodeControl("transaction", originId, String(version));
 }
 
 function assembleHistory(page: Page): History {

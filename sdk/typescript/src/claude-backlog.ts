@@ -26,6 +26,9 @@ export function isOutage(error: unknown): boolean {
   return errorClasses.some((errorClass) => error instanceof errorClass) && !String(error).includes(closedReason);
 }
 
+/** An entry without a `parentUuid`, such as a title or a tag, does not continue a conversation. */
+const isMessage = (line: string) => (JSON.parse(line) as { parentUuid?: unknown }).parentUuid !== undefined;
+
 const getLength = (batches: Batch[]) =>
   batches.flatMap(({ lines }) => lines).reduce((sum, { length }) => sum + length, 0);
 
@@ -64,7 +67,7 @@ export class Backlog<Append extends Batch> {
 
   /**
    * Returns the appends that `transcripts` lack, because an attempt with an unknown outcome may have stored the first
-   * ones. Returns undefined if the transcripts have changed in any other way.
+   * ones. Returns undefined if the transcripts have lost an entry, or have another caller's message.
    */
   findUnstoredAppends(transcripts: TranscriptLines): Append[] | undefined {
     for (const [subpath, { size, lastLine }] of this.#baseline) {
@@ -74,7 +77,7 @@ export class Backlog<Append extends Batch> {
     for (const [subpath, lines] of transcripts) {
       const ownLines = new Set(this.#appends.flatMap(({ key, lines }) => (key.subpath === subpath ? lines : [])));
       const addedLines = lines.slice(this.#baseline.get(subpath)?.size ?? 0);
-      if (addedLines.some((line) => !ownLines.has(line))) return undefined;
+      if (addedLines.some((line) => !ownLines.has(line) && isMessage(line))) return undefined;
       newLines.set(subpath, new Set(addedLines));
     }
     return this.#appends.filter(({ key, lines }) => !lines.every((line) => newLines.get(key.subpath)?.has(line)));

@@ -11,6 +11,7 @@ import {
   type SessionHistoryTransactionArgs,
   type SessionHistoryTransactionAwareSession,
 } from "@openai/agents";
+import { encodeContinuation, lacksAnsweredCall } from "./agent-continuation.js";
 import { type History, HistoryStore, isControl, markOrigin, type Position } from "./agent-history.js";
 import { decodeItem, encodeItems, isCompaction } from "./agent-items.js";
 import { placeAfterSummary, RunView } from "./agent-run-view.js";
@@ -85,6 +86,8 @@ export class QcommitSession
   readonly #wrappedRuns = new WrappedRuns();
   /** The TTL and metadata of the session that `clearSession` has deleted, until the next append. */
   #deletedSettings: CommitOptions | undefined;
+  /** The control messages for the summary of the history that a wrapped run has cleared, until the next append. */
+  #continuation: string[] | undefined;
 
   constructor(client: QcommitClient, sessionId: string, options: QcommitSessionOptions = {}) {
     validateClient(client);
@@ -125,7 +128,7 @@ export class QcommitSession
           call.view ??= RunView.fromHistory(history);
           call.history = history;
         }
-        this.#wrappedRuns.lastView = call?.session === this || runContext ? undefined : RunView.fromHistory(history);
+        this.#wrappedRuns.recordRead(call?.session === this || runContext ? undefined : RunView.fromHistory(history));
         return items.slice(-limit);
       }
     });
@@ -152,9 +155,14 @@ export class QcommitSession
   async addItems(items: AgentInputItem[]): Promise<void> {
     const messages = encodeItems(items);
     if (messages.length === 0) return;
-    const view = this.#findCallerView() ?? this.#wrappedRuns.findAppendView();
+    const view = this.#findCallerView() ?? this.#wrappedRuns.findAppendView(items);
     const hasSummary = items.some(isCompaction);
+    const isResumed = view && this.#wrappedRuns.hasView(view) && findOrphanResultIds(items, []).length > 0;
+    items = [...items];
     await this.#runWrite(view, async () => {
+      if (isResumed && !this.#continuation && lacksAnsweredCall(await this.#readForWrite(view), items)) {
+        throw this.#createError("lacks the tool call that the resumed run answers, so its items were not stored");
+      }
       // OpenAIResponsesCompactionSession compacts by clearSession and addItems.
       if (hasSummary && this.#deletedSettings) await this.#fence.commit(this.#sessionId, [], this.#deletedSettings);
       this.#deletedSettings = undefined;
@@ -163,13 +171,14 @@ export class QcommitSession
         const foreignMessages = view.findForeignMessages(history) ?? [];
         await this.#updateHistory(
           history,
-          placeAfterSummary([...history.messages, ...messages], foreignMessages),
+          [...placeAfterSummary([...history.messages, ...messages], foreignMessages), ...(this.#continuation ?? [])],
           view,
         );
-        return;
+      } else {
+        const position = await this.#store.writeMessages(messages, { kind: "append", expectedVersion: view?.version });
+        view?.recordPosition(position);
       }
-      const position = await this.#store.writeMessages(messages, { kind: "append", expectedVersion: view?.version });
-      view?.recordPosition(position);
+      this.#continuation = undefined;
     });
   }
 
@@ -227,13 +236,22 @@ export class QcommitSession
    */
   async clearSession(runContext?: RunContext): Promise<void> {
     const view = this.#findRemovalView(runContext);
-    await this.#runWrite(view, async () => {
+    const removeItems = async () => {
+      const history = view && this.#wrappedRuns.hasView(view) ? await this.#readForWrite(view) : undefined;
       this.#checkRemoval(view);
+      this.#continuation = history && encodeContinuation(history);
       const expectedVersion = view?.version;
       let position: Partial<Position> = { version: 0, firstIndex: 0, nextIndex: 0 };
       if (!this.#fence.hasEpoch(this.#sessionId)) await this.#deleteSession(expectedVersion);
       else position = await this.#store.writeMessages([], { kind: "replace", expectedVersion });
       view?.recordRemoval(position);
+    };
+    await this.#runWrite(view, removeItems).catch((error: unknown) => {
+      if (error instanceof HistoryChangedError) {
+        this.#continuation = undefined;
+        this.#wrappedRuns.recordRefusedClear(view);
+      }
+      throw error;
     });
   }
 
@@ -323,10 +341,10 @@ export class QcommitSession
     const knownView = this.#runs.unidentifiedViews.get(runContext);
     if (knownView) return knownView;
     const history = await this.#runInOrder(() => this.#store.readHistory());
-    const storedItems = history.messages.flatMap((message) => decodeItem(message) ?? []);
     const views = this.#runs.listViews(runContext);
-    const mayContinue = views.length > 0 ? views.some((view) => view.isContinuedBy(history)) : storedItems.length > 0;
-    if (!mayContinue || findOrphanResultIds(items, storedItems).length > 0) {
+    const mayContinue =
+      views.length > 0 ? views.some((view) => view.isContinuedBy(history)) : history.messages.some(decodeItem);
+    if (!mayContinue || lacksAnsweredCall(history, items)) {
       throw this.#createError(
         `lacks the items that the resumed run continues, so its items were not stored. Unless they were deleted, ${resumeAdvice}`,
       );

@@ -8,6 +8,7 @@ import { useCluster } from "./cluster.js";
 const cluster = useCluster();
 const title = { type: "title" };
 const createEntry = (index: number) => ({ type: "user", uuid: `${index}`, parentUuid: `${index - 1}` });
+const otherEntry = { ...createEntry(1), uuid: "other" };
 
 /** Returns a store whose session has entry 0, and whose commits fail until `endOutage`. */
 async function startOutage(appliesCommits = false) {
@@ -61,10 +62,19 @@ test("loads a failed batch, and does not store its repetition again", async () =
 test.each(["deletion", "own deletion", "append"])("discards a failed batch after a later %s", async (change) => {
   const { key, store, otherStore, endOutage } = await startOutage();
   await expect(store.append(key, [createEntry(1), title])).rejects.toThrow(OutcomeUnknownError);
-  if (change === "append") await otherStore.append(key, [{ type: "other" }]);
+  if (change === "append") await otherStore.append(key, [otherEntry]);
   else await (change === "deletion" ? otherStore : store).delete(key);
   endOutage();
-  expect(await store.load(key)).toEqual(change === "append" ? [createEntry(0), { type: "other" }] : null);
+  expect(await store.load(key)).toEqual(change === "append" ? [createEntry(0), otherEntry] : null);
+});
+
+test("stores a failed batch after another caller's title", async () => {
+  const { key, store, otherStore, endOutage } = await startOutage();
+  await expect(store.append(key, [createEntry(1)])).rejects.toThrow(OutcomeUnknownError);
+  const customTitle = { type: "custom-title", uuid: "title" };
+  await otherStore.append(key, [customTitle]);
+  endOutage();
+  expect(await store.load(key)).toEqual([createEntry(0), customTitle, createEntry(1)]);
 });
 
 test("ends its retries when the client is closed", async () => {

@@ -15,6 +15,7 @@ import {
   tool,
   Usage,
   user,
+  withTrace,
 } from "@openai/agents";
 import { assistantMessage } from "@openai/agents/testing";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
@@ -263,6 +264,40 @@ describe("behind OpenAIResponsesCompactionSession", () => {
     expect(await readTexts(otherSession)).toEqual(["compaction", "other"]);
   });
 
+  test("a run stores its turn after the compactions of other runs", async () => {
+    const { openSession, otherSession } = await createSessions();
+    const compactSession = () => runner.run(createAgent([[reply]]), "other", { session: wrapSession(openSession()) });
+    await runner.run(createAgent([[compactSession, compactSession, reply]]), "question", { session: openSession() });
+    expect(await readTexts(otherSession)).toEqual(["compaction", "question", "reply"]);
+  });
+
+  test.each([reply, createCall("pay")])("a refused compaction restores no deleted item after a $type", async (item) => {
+    const { openSession, otherSession } = await createSessions();
+    const underlyingSession = openSession();
+    const clearSession = underlyingSession.clearSession.bind(underlyingSession);
+    underlyingSession.clearSession = () => otherSession.clearSession().then(() => clearSession());
+    const run = runner.run(createAgent([[item]]), "question", { session: wrapSession(underlyingSession) });
+    await expect(run).rejects.toThrow(HistoryChangedError);
+    expect(await readTexts(otherSession)).toEqual([]);
+  });
+
+  test.each(["none", "compaction", "deletion", "recreation"])("a run resumes unless deleted: %s", async (change) => {
+    const { openSession, otherSession, recreateSession } = await createSessions();
+    const agent = createAgent([[createCall("pay")], [reply]]);
+    const paused = await runner.run(agent, "question", { session: wrapSession(openSession()) });
+    if (change === "deletion") await otherSession.clearSession();
+    if (change === "recreation") await recreateSession();
+    if (["compaction", "recreation"].includes(change)) {
+      await runner.run(createAgent([[reply]]), "other", { session: wrapSession(otherSession) });
+    }
+    const [state, texts] = [await RunState.fromString(agent, paused.state.toString()), await readTexts(otherSession)];
+    for (const interruption of state.getInterruptions()) state.approve(interruption);
+    const run = runner.run(agent, state, { session: wrapSession(openSession()) });
+    if (["deletion", "recreation"].includes(change)) await expect(run).rejects.toThrow(HistoryChangedError);
+    else await run.then(() => texts.push("function_call_result", "reply"));
+    expect(await readTexts(otherSession)).toEqual(texts);
+  });
+
   test("a run does not recreate a deleted session", async () => {
     const { openSession, otherSession } = await createSessions();
     const session = wrapSession(openSession());
@@ -270,6 +305,21 @@ describe("behind OpenAIResponsesCompactionSession", () => {
     await expect(run).rejects.toThrow(HistoryChangedError);
     expect(await readTexts(otherSession)).toEqual([]);
   });
+});
+
+test.each([false, true])("the calls around a run in a trace are unconditional, wrapped %s", async (isWrapped) => {
+  const { openSession, otherSession } = await createSessions();
+  const session = openSession();
+  await withTrace("workflow", async () => {
+    await session.getItems();
+    await otherSession.clearSession();
+    await session.addItems([user("greeting")]);
+    await runner.run(createAgent([[reply]]), "question", { session: isWrapped ? wrapSession(session) : session });
+    await otherSession.addItems([user("other")]);
+    expect(await session.popItem()).toEqual(user("other"));
+    await session.clearSession();
+  });
+  expect(await readTexts(otherSession)).toEqual([]);
 });
 
 test.each([false, true])("a delayed append has no effect after clearSession, with items %s", async (hasItems) => {

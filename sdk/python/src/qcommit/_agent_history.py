@@ -20,7 +20,7 @@ from ._writer_fence import WriterFence
 
 _FORMAT_VERSION = 1
 _CONTROL_PREFIX = b'["qcommit",'
-# The ID of the transaction message with which a run of the TypeScript SDK marks its compaction.
+# The ID of the transaction message with which a run marks its compaction.
 _ORIGIN_ID = "qcommit.origin"
 _PART_SIZE = 3 << 20
 # Each failed attempt of a write in parts leaves its parts in the session.
@@ -58,11 +58,15 @@ class History:
 
     def find_origin_version(self) -> int | None:
         """Return a version at which this conversation already existed, if a run has rewritten it since."""
-        controls = (_decode_control(message) for message in self.messages if is_control(message))
+        controls = (decode_control(message) for message in self.messages if is_control(message))
         return next((int(content) for _, write_id, content in controls if write_id == _ORIGIN_ID), None)
 
+    def encode_origin(self) -> bytes:
+        version = self.find_origin_version() or min(self.rewrite_version, self.version)
+        return encode_control("transaction", _ORIGIN_ID, str(version))
+
     def _apply_control(self, message: bytes, index: int) -> None:
-        kind, write_id, content = _decode_control(message)
+        kind, write_id, content = decode_control(message)
         if kind == "replace":
             self.messages, self.indexes = [], []
             # The replacement may have trimmed the parts of an earlier write after that took effect.
@@ -134,7 +138,7 @@ class HistoryStore:
             expected_version = initial_history.version
         parts: list[CommitResult] = []
         for start in range(0, len(content), _PART_SIZE):
-            message = _encode_control("part", write_id, base64.b64encode(content[start : start + _PART_SIZE]).decode())
+            message = encode_control("part", write_id, base64.b64encode(content[start : start + _PART_SIZE]).decode())
             parts.append(await self._fence.commit(self._session_id, [message], expected_version=expected_version))
             if expected_version is not None:
                 expected_version = parts[-1].version
@@ -142,7 +146,7 @@ class HistoryStore:
         first_index = parts[0].first_index
         result = await self._fence.commit(
             self._session_id,
-            [_encode_control(kind, write_id, len(parts))],
+            [encode_control(kind, write_id, len(parts))],
             expected_version=expected_version,
             trim_before=first_index if kind == "replace" else None,
         )
@@ -183,11 +187,11 @@ def is_control(message: bytes) -> bool:
     return message.startswith(_CONTROL_PREFIX)
 
 
-def _encode_control(kind: str, write_id: str, content: str | int) -> bytes:
+def encode_control(kind: str, write_id: str, content: str | int) -> bytes:
     return json.dumps(["qcommit", _FORMAT_VERSION, kind, write_id, content], separators=(",", ":")).encode()
 
 
-def _decode_control(message: bytes) -> list[Any]:
+def decode_control(message: bytes) -> list[Any]:
     _, version, *fields = json.loads(message)
     if version != _FORMAT_VERSION or fields[:1] not in (["part"], ["append"], ["replace"], ["transaction"]):
         raise ValueError(f"a control message starts with {message[:40]!r}; a newer SDK wrote it")

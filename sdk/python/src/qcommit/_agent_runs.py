@@ -4,9 +4,9 @@ Newer versions of the Agents SDK pass a `wrapper` that identifies the run. Versi
 but the runner reads and writes in one `contextvars` context, and writes within a trace, also with tracing disabled.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -32,6 +32,17 @@ class RunView:
     has_unread_changes: bool = False
     # The trace of the run's first append.
     trace: object = None
+    # The last append has resumed the run. It precedes the span of the agent, and so do a wrapping session's next calls.
+    is_resuming: bool = False
+    # Such a session reads once. A second read starts another run.
+    has_read_since_append: bool = False
+    # The tool calls without a result in the run's last append.
+    pending_call_ids: set[str] = field(default_factory=set)
+    # The control messages for the summary of the history that the run has cleared, until its next append.
+    continuation: list[bytes] = field(default_factory=list)
+
+    def continues_resumption(self) -> bool:
+        return self.is_resuming and self.trace is get_current_trace()
 
     def is_rewritten(self, history: History) -> bool:
         """The run's own creation or truncation changes `rewrite_version` too, but not beyond its own version."""
@@ -59,8 +70,12 @@ class RunViews:
 
     def record_read(self, history: History, wrapper: Wrapper) -> None:
         """Only a run's first read counts. Without `wrapper`, that is one outside the span of an agent."""
-        view = self.find_view(wrapper) if is_agent_call(wrapper) else None
-        self._set_view(view or RunView(history.version, history.rewrite_version, history.next_index), wrapper)
+        view = self.find_view(wrapper)
+        if view and (is_agent_call(wrapper) or (view.continues_resumption() and not view.has_read_since_append)):
+            view.has_read_since_append = True
+        else:
+            view = RunView(history.version, history.rewrite_version, history.next_index)
+        self._set_view(view, wrapper)
 
     def find_view(self, wrapper: Wrapper) -> RunView | None:
         return _context_views.get({}).get(self) if wrapper is None else self._views_by_wrapper.get(wrapper)
@@ -69,9 +84,9 @@ class RunViews:
         """Return the view of a run's append, and whether it is new, because the context has no read of that run."""
         view, trace = self.find_view(wrapper), get_current_trace()
         if view and (wrapper is not None or (view.trace in (None, trace) and not is_resumed)):
-            view.trace = trace
+            view.trace, view.is_resuming = trace, False
             return view, False
-        self._set_view(view := RunView(trace=trace), wrapper)
+        self._set_view(view := RunView(trace=trace, is_resuming=is_resumed and not is_agent_call(wrapper)), wrapper)
         return view, True
 
     def _set_view(self, view: RunView, wrapper: Wrapper) -> None:
@@ -89,21 +104,3 @@ def is_run_call(wrapper: Wrapper) -> bool:
 def is_agent_call(wrapper: Wrapper) -> bool:
     span = get_current_span()
     return wrapper is not None or (span is not None and isinstance(span.span_data, AgentSpanData))
-
-
-def find_answered_call_ids(items: Sequence[Mapping[str, Any]]) -> set[str]:
-    """Return the IDs of the tool calls that `items` answer but do not contain, as those of a resumed run do."""
-    results = [item for item in items if _is_result(item)]
-    return _get_strings(results, ("call_id", "approval_request_id")) - find_call_ids(items)
-
-
-def find_call_ids(items: Sequence[Mapping[str, Any]]) -> set[str]:
-    return _get_strings([item for item in items if not _is_result(item)], ("call_id", "id"))
-
-
-def _is_result(item: Mapping[str, Any]) -> bool:
-    return str(item.get("type")).endswith(("_call_output", "_approval_response"))
-
-
-def _get_strings(items: Sequence[Mapping[str, Any]], keys: tuple[str, ...]) -> set[str]:
-    return {item[key] for item in items for key in keys if isinstance(item.get(key), str)}

@@ -13,7 +13,14 @@ from agents.memory import SessionABC, SessionSettings
 
 from ._agent_history import History, HistoryStore, get_max_attempt_count, is_control
 from ._agent_items import decode_items, encode_items
-from ._agent_runs import RunView, RunViews, Wrapper, find_answered_call_ids, find_call_ids, is_agent_call, is_run_call
+from ._agent_runs import RunView, RunViews, Wrapper, is_agent_call, is_run_call
+from ._agent_tool_calls import (
+    encode_continuation,
+    encode_markers,
+    find_answered_call_ids,
+    find_pending_call_ids,
+    inspect_pause,
+)
 from ._async_client import AsyncClient
 from ._blocking_client import Client
 from ._cancellation import run_to_completion
@@ -115,11 +122,14 @@ class QCommitSession(SessionABC):
             self._deleted_settings = None
             if view is None:
                 await self._store.write_messages(messages, "append")
-            elif has_summary and view.next_index == 0:
-                await self._write_in_run(view, lambda version: self._prepend_messages(messages, version), messages)
+                return
+            view.pending_call_ids = find_pending_call_ids(decoded_items)
+            continuation, view.continuation = view.continuation, []
+            if has_summary and view.next_index == 0:
+                write = functools.partial(self._prepend_messages, messages + continuation)
             else:
-                write = functools.partial(self._store.write_messages, messages, "append")
-                await self._write_in_run(view, write, messages)
+                write = functools.partial(self._append_in_run, view, messages)
+            await self._write_in_run(view, write, messages)
 
         await self._run_write(append_messages)
 
@@ -156,7 +166,12 @@ class QCommitSession(SessionABC):
         A writer only removes the items, because a delete would end its epoch.
         """
 
+        view = self._views.find_view(wrapper)
+
         async def delete_session(expected_version: int | None) -> CommitResult | None:
+            if view and expected_version is not None:
+                history = await self._store.read_history(None, expected_version)
+                view.continuation = encode_continuation(history, view.pending_call_ids)
             if self._fence.has_epoch(self.session_id):
                 return await self._store.write_messages([], "replace", expected_version)
             self._deleted_settings = None
@@ -185,7 +200,8 @@ class QCommitSession(SessionABC):
     async def _run_removal(
         self, remove: _Write, wrapper: Wrapper, messages: Sequence[bytes] = (), expected_version: int | None = None
     ) -> None:
-        view, is_checked = self._views.find_view(wrapper), is_agent_call(wrapper) and expected_version is None
+        view = self._views.find_view(wrapper)
+        is_checked = view and (is_agent_call(wrapper) or view.continues_resumption()) and expected_version is None
 
         async def remove_read_items(version: int | None) -> CommitResult | History | None:
             if view and view.has_unread_changes:
@@ -228,10 +244,15 @@ class QCommitSession(SessionABC):
     async def _start_view(self, view: RunView, call_ids: set[str]) -> None:
         """The session must still have the tool calls that a resumed run answers."""
         history = await self._store.read_history(None if call_ids else 0)
-        if missing_ids := call_ids - find_call_ids([item for item in decode_items(history.messages) if item]):
+        missing_ids, has_unread_items = inspect_pause(history, call_ids)
+        if missing_ids:
             raise self._create_error(f"lacks the tool calls {sorted(missing_ids)}, which the resumed run answers")
         view.apply_history(history)
-        view.has_unread_changes = False
+        view.has_unread_changes = has_unread_items
+
+    async def _append_in_run(self, view: RunView, messages: list[bytes], expected_version: int | None) -> CommitResult:
+        markers = encode_markers(view.pending_call_ids, True) if view.has_unread_changes else []
+        return await self._store.write_messages(messages + markers, "append", expected_version)
 
     async def _prepend_messages(self, messages: list[bytes], expected_version: int | None) -> CommitResult:
         """Keep a summary from hiding the items that others have added since the run has cleared the session."""
