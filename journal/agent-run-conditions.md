@@ -57,6 +57,8 @@ control message into every session with an approval.
 - **A serialized state that failed instead of pausing.** It has no decision and answers no call, and the runner does not read for it. Its first append is the
   same request whether or not the session was created again meanwhile. An empty session is refused. In another unfinished run's `RunContext`, its compaction is
   the same request as that run's: `buildRunStateFromJson` changes only the approvals of that object.
+  A partial fix is possible: a fake approval that the session adds with `approveTool` can carry a version. In a probe, it survived `fromString` and
+  `contextStrategy: "merge"`, but not `"replace"`. It was not built, because it would put a false decision into the approvals of every run.
 - **The rejection of a shell or patch tool.** `resolveToolApproval` records the answer of `onApproval` exactly as `RunState.reject` does. Our first check
   counted every new rejection, which would have refused the compaction of each run with such a callback.
 - **A manual `runCompaction`.** Outside a trace, `getItems` and `clearSession` are the calls of an application that shows a conversation and deletes it.
