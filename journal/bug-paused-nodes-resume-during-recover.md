@@ -8,5 +8,5 @@
   the request is gone.
 - **Rejected:** another check after the revocation, which cannot be undone.
 - **Cost:** one more GET after a pause of 4 s, beside that of the owner. After an interrupted `recover`, such a node resumes 30 s later, once.
-- **Limit:** the wait ends after 30 s, so a revocation that is delayed for longer still reaches a running node. That node keeps its log.
+- **Limit:** the wait ends after 30 s; see [the delayed revocation](bug-delayed-revocation-reaches-running-nodes.md).
 - **Test:** `TestNodesThatResumeDuringRecoverLoseNoCommit`.

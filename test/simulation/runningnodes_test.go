@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -84,6 +86,45 @@ func TestNodesThatResumeDuringRecoverLoseNoCommit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B and C start at the first revocation, and end their wait for the decision before the store applies it.
+func TestRecoverRevokesNoSecondNodeAfterItsRequestIsGone(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(s *scenario) {
+		s.waitUntilBucketIsIdle()
+		unblock := s.isolateMachine(s.a)
+		s.sleep(2 * exclusionDelay)
+		releaseB, releaseC := s.b.holdDown(false), s.c.holdDown(false)
+		s.sleep(5 * time.Second)
+		key := fmt.Sprintf("revoked/%016x", s.b.lastNodeID)
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if !call.isPut(key) {
+				return storeOutcome{}
+			}
+			s.b.mayRetire = true
+			s.scheduler.AfterFunc(0, releaseB)
+			s.scheduler.AfterFunc(0, releaseC)
+			delay := timeouts.RecoveryDecision + 20*time.Second
+			return storeOutcome{effectDelay: delay, responseDelay: delay}
+		}
+		var err error
+		isFinished := false
+		s.main.Go(func() { err, isFinished = s.recoverWithoutNodes(s.a, s.b, s.c), true })
+		for !isFinished {
+			s.probeEveryNode() // The history check requires every acknowledged commit.
+			s.sleep(50 * time.Millisecond)
+		}
+		s.requireErrorText(err, "init/takeover")
+		s.store.intercept = nil
+		unblock()
+		s.waitUntil("the retirement of B", func() error {
+			if s.b.mayRetire {
+				return errors.New("B has not read its revocation")
+			}
+			return nil
+		})
+		s.removeAbandonedLogs()
+	})
 }
 
 func (s *scenario) startFollowersDuringRecover(step string, isIsolated bool, stop func(*machine) (release func())) {

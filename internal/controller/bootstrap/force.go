@@ -39,7 +39,13 @@ func (r *recovery) revokeLostNodes(ctx context.Context) error {
 		return err
 	}
 	r.hasChanges = true
-	for _, id := range r.loss.NodeIds {
+	for index, id := range r.loss.NodeIds {
+		// A late revocation can reach a running node. The other named nodes then have all commits, and must remain.
+		if index > 0 {
+			if err := r.lossRequest.VerifyRecord(ctx); err != nil {
+				return fmt.Errorf("node %016x may have started, and was not revoked: %w", id, err)
+			}
+		}
 		if err := rollback.RevokeNode(ctx, r.Guard, id); err != nil {
 			return fmt.Errorf("revoke the disk of node %016x: %w", id, err)
 		}

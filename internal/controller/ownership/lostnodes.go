@@ -68,6 +68,11 @@ func (r *LossRequest) CheckNodesAreStopped(ctx context.Context) error {
 	return r.checkAnswer(r.request.readAnswer(ctx))
 }
 
+// VerifyRecord returns an error unless the request is still stored. A named node deletes it when it ends its wait.
+func (r *LossRequest) VerifyRecord(ctx context.Context) error {
+	return r.checkAnswer(nil, r.request.verifyRecord(ctx))
+}
+
 func (r *LossRequest) checkAnswer(answer *clusterRecord, err error) error {
 	r.isReplaced = errors.Is(err, errRequestReplaced)
 	if answer == nil {
