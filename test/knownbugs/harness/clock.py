@@ -7,14 +7,15 @@ import os
 import subprocess
 import time
 
+from harness.scenario import start_cluster
 from harness.workspace import BINARY, wait_until
 
 
 class Clock:
     """command runs the unchanged binary with this wall clock. Its monotonic clock is not affected."""
 
-    def __init__(self, workspace):
-        self.path = workspace.get_path("clock")
+    def __init__(self, workspace, name="clock"):
+        self.path = workspace.get_path(name)
         self.write_offset(0)
         library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
         self.command = [
@@ -40,6 +41,14 @@ class Clock:
             20,
             f"clock offset of {offset_seconds} s",
         )
+
+
+def start_cluster_with_clock(workspace, flags=(), partition_count=3):
+    """Returns a cluster and the Clock of its first node."""
+    clock = Clock(workspace)
+    # All nodes are emulated, because a single slow one would lose its leaderships.
+    commands = [clock.command, *[Clock(workspace, "correct-clock").command] * 2]
+    return start_cluster(workspace, flags, partition_count, commands), clock
 
 
 def measure_offset(node):
