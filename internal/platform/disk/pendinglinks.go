@@ -35,12 +35,17 @@ func (o *OverwritingFS) disposeLinks(linkPaths []string) {
 		return
 	}
 	// The removals may not be synced, and their directories are unknown.
-	syncError := syncDirectoryTree(o.path)
-	for _, path := range linkPaths {
-		removed, err := (*removedFile)(nil), syncError
-		if err == nil {
-			removed, err = openForOverwrite(path, o.path)
+	if err := syncDirectoryTree(o.path); err != nil {
+		o.reportFailure(o.path, err)
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		for _, path := range linkPaths {
+			o.addFailedLinkLocked(path)
 		}
+		return
+	}
+	for _, path := range linkPaths {
+		removed, err := openForOverwrite(path, o.path)
 		if err != nil {
 			o.reportFailure(path, err)
 			o.finishLink(path, err)
