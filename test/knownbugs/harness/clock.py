@@ -4,7 +4,6 @@ import email.utils
 import http.client
 import http.server
 import os
-import subprocess
 import time
 
 from harness.scenario import start_cluster
@@ -17,7 +16,10 @@ class Clock:
     def __init__(self, workspace, name="clock"):
         self.path = workspace.get_path(name)
         self.write_offset(0)
-        library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
+        # faketime fails if a killed process with the same ID has left its semaphore.
+        library = wait_until(
+            lambda: os.popen("faketime -m -f +0 printenv LD_PRELOAD").read().strip(), 10, "the library of faketime"
+        )
         self.command = [
             "env",
             f"LD_PRELOAD={library}",

@@ -5,11 +5,14 @@ import http.server
 import json
 import sys
 import threading
+import time
 import traceback
 import urllib.parse
 import xml.etree.ElementTree
 
 from harness.workspace import allocate_port, send_request, wait_until
+
+CHUNK_SIZE = 1 << 16
 
 
 class Store:
@@ -60,9 +63,10 @@ class Store:
 
 class StoreProxy:
     """Forwards S3 calls to store. If before_call(method, path) returns False, the connection closes without effect.
-    after_call(method, path) runs between the store's response and its delivery."""
+    after_call(method, path) runs between the store's response and its delivery. All responses share bytes_per_second."""
 
-    def __init__(self, store):
+    def __init__(self, store, bytes_per_second=None):
+        bandwidth_lock = threading.Lock()
         self.before_call = self.after_call = lambda method, path: True
         proxy = self
 
@@ -83,7 +87,12 @@ class StoreProxy:
                     if name.lower() != "transfer-encoding":
                         self.send_header(name, value)
                 self.end_headers()
-                self.wfile.write(content)
+                for offset in range(0, len(content), CHUNK_SIZE):
+                    chunk = content[offset : offset + CHUNK_SIZE]
+                    if bytes_per_second:
+                        with bandwidth_lock:
+                            time.sleep(len(chunk) / bytes_per_second)
+                    self.wfile.write(chunk)
 
             do_GET = do_PUT = do_POST = do_HEAD = do_DELETE = forward_request
 
