@@ -1,17 +1,15 @@
 """The time across a reboot of all machines does not count toward the retention. A private mount namespace gives the
 nodes a new boot ID at each start, which needs root. --control keeps the boot ID."""
 
-import os
 import pathlib
 import signal
 import subprocess
-import sys
 import time
 import uuid
 
 from harness.cluster import Cluster
 from harness.store import Store
-from harness.workspace import IS_CONTROL, run_script
+from harness.workspace import IS_CONTROL, enter_mount_namespace, run_script
 
 RETENTION_SECONDS, DOWNTIME_SECONDS, UPTIME_SECONDS = 40, 30, 15
 
@@ -44,6 +42,5 @@ def run_scenario(workspace):
         )
 
 
-if not os.environ.get("QC_TEST_IN_NAMESPACE"):
-    os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], dict(os.environ, QC_TEST_IN_NAMESPACE="1"))
+enter_mount_namespace()
 run_script(run_scenario)

@@ -109,6 +109,12 @@ class Workspace:
         shutil.rmtree(self.directory, ignore_errors=True)
 
 
+def enter_mount_namespace():
+    """Executes the script again in a private mount namespace, unless it runs in one."""
+    if not os.environ.get("QC_TEST_IN_NAMESPACE"):
+        os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], dict(os.environ, QC_TEST_IN_NAMESPACE="1"))
+
+
 def get_variant(*names):
     """Returns the value of --variant, or names[0] without that flag."""
     name = sys.argv[sys.argv.index("--variant") + 1] if "--variant" in sys.argv else names[0]
