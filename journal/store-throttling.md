@@ -21,14 +21,15 @@ Only the last was built. The others were rejected by calculation.
 
 ## Design
 
-A throttled request multiplies the rate by 0.85 and an accepted one by 1.03. These cancel at 15% of throttled requests, whatever the rate, so the store stays
+A throttled request multiplies the rate by 0.9 and an accepted one by 1.06. These cancel at 36% of throttled requests, whatever the rate, so the store stays
 fully used and 16 attempts suffice. The growth by time lets a node with few calls recover in under 7 s, and favors the nodes with the lowest rates. A wave
-of requests that were sent together lowers the rate at most fourfold. The limiter replaces the S3 client's own retries of throttled requests. It lies below
+of requests that were sent together lowers the rate at most fourfold, and raises it at most by half. The limiter replaces the S3 client's own retries of throttled requests. It lies below
 the ownership guard, so that the guard's reads of the marker count as reads. The controller's calls and the health probe bypass it.
 
 ## Measurements
 
-Simulation of 3 nodes and 6 partitions, with 7 seeds. "Before" is one seed of the same test without the limiter.
+Simulation of 3 nodes and 6 partitions, with 7 seeds. "Before" is one seed of the same test without the limiter. The factors were 0.85 and 1.03;
+[the later ones](bug-random-slowdown-collapses-throughput.md) have their own measurements.
 
 | The store permits | Calls throttled | Permitted calls used | Commits acknowledged | Before: throttled, acknowledged |
 | --- | --- | --- | --- | --- |
@@ -50,5 +51,6 @@ The buffers still fill during the measured minute, so a share of commits can exc
 - With throttled reads, the followers' buffers stay full, and commits get `buffer_full` in bursts: some seconds acknowledge none. The admission measures
   uploads, not downloads.
 - The minimum of 2 calls per second and direction is 2,000 for 1,000 nodes. Below that, the share of throttled calls rises.
-- A store that throttles well over 15% of the calls at any rate holds a node at a low rate.
+- A store that throttles well over 36% of the calls at any rate holds a node at a low rate.
+- A prefix that accepts some calls and throttles others [can lower the rate of all](bug-throttled-prefix-slows-other-partitions.md).
 - The command-line tools have no limiter.

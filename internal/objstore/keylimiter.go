@@ -2,15 +2,20 @@ package objstore
 
 import (
 	"maps"
+	"net/http"
 	"sync"
 	"time"
 )
 
 const (
-	// Google Cloud Storage and Cloudflare R2 permit one write per keyWriteInterval to each key.
+	// Google Cloud Storage and Cloudflare R2 permit one write per keyWriteInterval to each key, and refuse others
+	// with the status 429. S3 has no such limit, and throttles with 503.
 	keyWriteInterval = time.Second
-	// keyLimitLifetime is how long one throttled overwrite makes the node keep that interval.
+	// keyLimitLifetime is how long one such refusal makes the node keep that interval.
 	keyLimitLifetime = 10 * time.Minute
+	// slowDownLifetime applies to any other throttled overwrite. While a store throttles, the interval makes flushes
+	// larger, so that they need fewer calls.
+	slowDownLifetime = 5 * time.Second
 )
 
 // keyLimiter spaces the PUTs of one key once the store has throttled an overwrite. It is safe for concurrent use.
@@ -38,7 +43,11 @@ func (l *keyLimiter) recordResult(key string, startTime, now time.Duration, err 
 	defer l.mutex.Unlock()
 	if err != nil {
 		if isKeyLimited = isThrottling(err) && startTime < l.writableAt[key]; isKeyLimited {
-			l.limitedUntil = now + keyLimitLifetime
+			lifetime := slowDownLifetime
+			if getStatusCode(err) == http.StatusTooManyRequests {
+				lifetime = keyLimitLifetime
+			}
+			l.limitedUntil = max(l.limitedUntil, now+lifetime)
 		}
 		return isKeyLimited
 	}

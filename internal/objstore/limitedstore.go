@@ -3,6 +3,7 @@ package objstore
 import (
 	"context"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
@@ -91,8 +92,10 @@ func isAnswer(err error) bool {
 	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange)
 }
 
-func (s *limitedStore) runCall(ctx context.Context, limiter *rateLimiter, request func(context.Context) error) error {
-	err := s.runUntilAccepted(ctx, limiter, request)
+func (s *limitedStore) runCall(
+	ctx context.Context, limiter *rateLimiter, key string, request func(context.Context) error,
+) error {
+	err := s.runUntilAccepted(ctx, limiter, key, request)
 	policy, _ := ctx.Value(retryPolicyKey{}).(RetryPolicy)
 	deadline := s.runtime.Elapsed() + policy.Timeout
 	for failureCount := 1; !isAnswer(err) && s.runtime.Elapsed() < deadline && ctx.Err() == nil; failureCount++ {
@@ -103,13 +106,13 @@ func (s *limitedStore) runCall(ctx context.Context, limiter *rateLimiter, reques
 		if sched.Sleep(ctx, s.runtime, min(maxBackoff, policy.Timeout/4)) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
-		err = s.runUntilAccepted(ctx, limiter, request)
+		err = s.runUntilAccepted(ctx, limiter, key, request)
 	}
 	return err
 }
 
 func (s *limitedStore) runUntilAccepted(
-	ctx context.Context, limiter *rateLimiter, request func(context.Context) error,
+	ctx context.Context, limiter *rateLimiter, key string, request func(context.Context) error,
 ) error {
 	var call limitedCall
 	ctx = context.WithValue(ctx, limitedCallKey{}, &call)
@@ -118,7 +121,7 @@ func (s *limitedStore) runUntilAccepted(
 		rate, err := limiter.waitForTurn(ctx, startTime, attemptCount > 1)
 		if err == nil {
 			err = request(ctx)
-			limiter.recordResult(rate, err)
+			limiter.recordResult(path.Dir(key), rate, err)
 		}
 		if err == nil || !isThrottling(err) {
 			return err
@@ -143,7 +146,7 @@ func (s *limitedStore) Put(ctx context.Context, key string, data []byte) error {
 		if delay := s.keys.getDelay(key, s.runtime.Elapsed()); delay > 0 && sched.Sleep(ctx, s.runtime, delay) != nil {
 			return ctx.Err()
 		}
-		err := s.runCall(ctx, s.writes, func(ctx context.Context) error {
+		err := s.runCall(ctx, s.writes, key, func(ctx context.Context) error {
 			startTime := s.runtime.Elapsed()
 			err := s.store.Put(ctx, key, data)
 			if s.keys.recordResult(key, startTime, s.runtime.Elapsed(), err) {
@@ -159,7 +162,7 @@ func (s *limitedStore) Put(ctx context.Context, key string, data []byte) error {
 
 // Get implements Store.
 func (s *limitedStore) Get(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
-	err = s.runCall(ctx, s.reads, func(ctx context.Context) (err error) {
+	err = s.runCall(ctx, s.reads, key, func(ctx context.Context) (err error) {
 		data, err = s.store.Get(ctx, key, offset, length)
 		return err
 	})
@@ -170,7 +173,7 @@ func (s *limitedStore) Get(ctx context.Context, key string, offset, length int64
 func (s *limitedStore) List(
 	ctx context.Context, prefix, startAfter string,
 ) (objects []ObjectInfo, hasMore bool, err error) {
-	err = s.runCall(ctx, s.reads, func(ctx context.Context) (err error) {
+	err = s.runCall(ctx, s.reads, prefix, func(ctx context.Context) (err error) {
 		objects, hasMore, err = s.store.List(ctx, prefix, startAfter)
 		return err
 	})
@@ -180,7 +183,7 @@ func (s *limitedStore) List(
 // Delete implements Store. Each batch is a call of its own, so that a throttled one does not repeat the others.
 func (s *limitedStore) Delete(ctx context.Context, keys []string) error {
 	for batch := range slices.Chunk(keys, maxKeysPerDelete) {
-		err := s.runCall(ctx, s.writes, func(ctx context.Context) error { return s.store.Delete(ctx, batch) })
+		err := s.runCall(ctx, s.writes, batch[0], func(ctx context.Context) error { return s.store.Delete(ctx, batch) })
 		if err != nil {
 			return err
 		}

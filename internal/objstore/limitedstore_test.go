@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/time/rate"
 
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -19,6 +22,11 @@ import (
 )
 
 var errSlowDown error = &smithy.GenericAPIError{Code: "SlowDown"}
+
+func newSlowDownError(status int) error {
+	response := &smithyhttp.Response{Response: &http.Response{StatusCode: status}}
+	return &smithyhttp.ResponseError{Response: response, Err: errSlowDown}
+}
 
 // scriptedStore answers each GET and PUT after 30 ms, with the result of handleRequest.
 type scriptedStore struct {
@@ -97,6 +105,61 @@ func TestThrottledStoreIsSharedByPriorityAndFailsNoCall(t *testing.T) {
 	}
 }
 
+func TestThrottlingThatDoesNotDependOnTheRateKeepsItHigh(t *testing.T) {
+	for _, throttledShare := range []float64{0.2, 0.3} {
+		synctest.Test(t, func(t *testing.T) {
+			var mutex sync.Mutex
+			random := rand.New(rand.NewPCG(1, 2))
+			scripted, store := newScriptedStore(func(string) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if random.Float64() < throttledShare {
+					return errSlowDown
+				}
+				return nil
+			})
+			var callers sync.WaitGroup
+			deadline := time.Now().Add(30 * time.Second)
+			for range 64 {
+				callers.Go(func() {
+					for time.Now().Before(deadline) {
+						_, _ = store.Get(t.Context(), "key", 0, 1) // A rare call has 16 throttled attempts.
+					}
+				})
+			}
+			callers.Wait()
+			acceptedRate := (scripted.requestCount.Load() - scripted.failedCount.Load()) / 30
+			if acceptedRate < 300 {
+				t.Errorf("with throttledShare %v, %d calls/s were accepted, expected at least 300",
+					throttledShare, acceptedRate)
+			}
+		})
+	}
+}
+
+func TestThrottledPrefixDoesNotDelayTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, store := newScriptedStore(func(key string) error {
+			if strings.HasPrefix(key, "throttled/") {
+				return errSlowDown
+			}
+			return nil
+		})
+		var callers sync.WaitGroup
+		for index := range 1000 {
+			callers.Go(func() { _, _ = store.Get(t.Context(), fmt.Sprint("throttled/", index), 0, 1) })
+			startTime := time.Now()
+			_, err := store.Get(t.Context(), fmt.Sprint("other/", index), 0, 1)
+			if duration := time.Since(startTime); err != nil || duration > 100*time.Millisecond {
+				t.Errorf("GET %d returned %v after %v of virtual time, expected nil within 100ms", index, err, duration)
+				break
+			}
+		}
+		callers.Wait()
+		time.Sleep(time.Second) // The dispatcher ends.
+	})
+}
+
 func TestCallsFailInBoundedTimeWhileAllAreThrottled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, store := newScriptedStore(func(string) error { return errSlowDown })
@@ -144,8 +207,8 @@ func TestWriteLimitOfOneKeyIsLearnedAndSlowsNoOtherKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		throttle := throttleAbove(rate.NewLimiter(1, 3))
 		scripted, store := newScriptedStore(func(key string) error {
-			if key == "latest" {
-				return throttle(key)
+			if key == "latest" && throttle(key) != nil {
+				return newSlowDownError(http.StatusTooManyRequests)
 			}
 			return nil
 		})
@@ -159,6 +222,25 @@ func TestWriteLimitOfOneKeyIsLearnedAndSlowsNoOtherKey(t *testing.T) {
 		}
 		if count := scripted.failedCount.Load(); count != 1 {
 			t.Errorf("%d PUTs were throttled, expected 1", count)
+		}
+	})
+}
+
+func TestOneSlowDownOfS3SpacesTheWritesOfAKeyOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requestCount := 0
+		_, store := newScriptedStore(func(string) error {
+			if requestCount++; requestCount == 2 {
+				return newSlowDownError(http.StatusServiceUnavailable)
+			}
+			return nil
+		})
+		startTime := time.Now()
+		for range 30 {
+			requireSuccess(t, store.Put(t.Context(), "latest", nil))
+		}
+		if duration := time.Since(startTime); duration > 7*time.Second {
+			t.Errorf("30 PUTs of one key took %v of virtual time, expected at most 7 s", duration)
 		}
 	})
 }

@@ -15,10 +15,14 @@ const (
 	minRequestRate = 2
 	// At maxRequestRate, no request waits.
 	maxRequestRate = 4096
-	// These factors cancel out when the store throttles 15% of the requests, at any rate and for any number of nodes.
-	throttledRateFactor, acceptedRateFactor = 0.85, 1.03
-	// Requests that were sent at the same rate lower it by at most maxRateDivisor, however many of them are throttled.
-	maxRateDivisor = 4
+	// These factors cancel out when the store throttles 36% of the requests, at any rate and for any number of nodes.
+	// A store that throttles a higher share at every rate holds a node near minRequestRate.
+	throttledRateFactor, acceptedRateFactor = 0.9, 1.06
+	// Requests that were sent at the same rate change it by at most these factors, however many they are.
+	maxRateDivisor, maxRateMultiplier = 4, 1.5
+	// A store can throttle one prefix, so only the first maxPrefixFailureCount throttled requests in a row of each
+	// prefix lower the rate.
+	maxPrefixFailureCount = 8
 	// After n times rateRecoveryTime without throttling, the rate has grown by 2 to the power of n squared.
 	rateRecoveryTime = 2 * time.Second
 	// The burst of the token bucket covers a timer that is late by burstDuration.
@@ -44,6 +48,8 @@ type rateLimiter struct {
 	throttledAt, acceptedAt, refilledAt time.Duration
 	// throttlingError is that of the last throttled request.
 	throttlingError error
+	// failureCounts holds, by prefix, the number of throttled requests since its last accepted one.
+	failureCounts map[string]int
 	// queues holds the waiting requests by priority. Each receives the rate at which it is admitted.
 	queues        [priorityCount][]*sched.Future[float64]
 	turnIndex     int
@@ -51,7 +57,7 @@ type rateLimiter struct {
 }
 
 func newRateLimiter(runtime sched.Runtime) *rateLimiter {
-	return &rateLimiter{runtime: runtime, baseRate: maxRequestRate}
+	return &rateLimiter{runtime: runtime, baseRate: maxRequestRate, failureCounts: map[string]int{}}
 }
 
 func (l *rateLimiter) getRateLocked() float64 {
@@ -140,17 +146,24 @@ func (l *rateLimiter) admitRequests() time.Duration {
 	}
 }
 
-// recordResult takes the result of a request that was admitted at admissionRate.
-func (l *rateLimiter) recordResult(admissionRate float64, err error) {
+// recordResult takes the result of a request under prefix that was admitted at admissionRate.
+func (l *rateLimiter) recordResult(prefix string, admissionRate float64, err error) {
 	isAccepted, isThrottled := isAnswer(err), err != nil && isThrottling(err)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isAccepted {
-		l.baseRate, l.acceptedAt = min(l.baseRate*acceptedRateFactor, maxRequestRate), l.runtime.Elapsed()
+		raisedRate := min(l.baseRate*acceptedRateFactor, admissionRate*maxRateMultiplier, maxRequestRate)
+		l.baseRate, l.acceptedAt = max(l.baseRate, raisedRate), l.runtime.Elapsed()
+		delete(l.failureCounts, prefix)
 	} else if isThrottled {
+		if l.runtime.Elapsed()-l.throttledAt > throttlingTimeout {
+			clear(l.failureCounts)
+		}
 		rate := l.getRateLocked()
-		l.baseRate = max(rate*throttledRateFactor, min(rate, admissionRate/maxRateDivisor), minRequestRate)
-		l.throttledAt, l.throttlingError = l.runtime.Elapsed(), err
+		if l.failureCounts[prefix]++; l.failureCounts[prefix] <= maxPrefixFailureCount {
+			rate = max(rate*throttledRateFactor, min(rate, admissionRate/maxRateDivisor), minRequestRate)
+		}
+		l.baseRate, l.throttledAt, l.throttlingError = rate, l.runtime.Elapsed(), err
 	}
 }
 

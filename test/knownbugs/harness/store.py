@@ -63,11 +63,13 @@ class Store:
 
 class StoreProxy:
     """Forwards S3 calls to store. If before_call(method, path) returns False, the connection closes without effect.
-    after_call(method, path) runs between the store's response and its delivery. All responses share bytes_per_second."""
+    after_call(method, path) runs between the store's response and its delivery. All responses share bytes_per_second.
+    A call for which get_error(method, path) returns a status and an S3 error code gets that response instead."""
 
     def __init__(self, store, bytes_per_second=None):
         bandwidth_lock = threading.Lock()
         self.before_call = self.after_call = lambda method, path: True
+        self.get_error = lambda method, path: None
         proxy = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -75,6 +77,11 @@ class StoreProxy:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 path = urllib.parse.unquote(self.path.split("?")[0]).removeprefix("/qcommit/")
                 if proxy.before_call(self.command, path) is False:
+                    return
+                if error := proxy.get_error(self.command, path):
+                    self.send_response_only(error[0])
+                    self.end_headers()
+                    self.wfile.write(f"<Error><Code>{error[1]}</Code></Error>".encode())
                     return
                 connection = http.client.HTTPConnection("127.0.0.1", store.port, timeout=30)
                 connection.request(self.command, self.path, body, dict(self.headers))
