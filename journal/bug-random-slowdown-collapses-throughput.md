@@ -23,5 +23,6 @@
   needs again and that gets its backlog.
 - **Remaining:** with half of the calls throttled at any rate, the reads collapse as before. Without the limiter, 2 of 3,000 failed. One node of a large cluster
   cannot tell that from a limit that the others exceed, because its own rate does not change the share in either case.
+- **Why the limiter stays:** without it, a store with a real rate limit stops all flushes, which is worse and more likely.
 - **Not tried:** a share that the controller computes from the calls of all nodes.
 - **Tests:** `TestThrottlingThatDoesNotDependOnTheRateKeepsItHigh`, and `test/knownbugs/frequent-slowdown-collapses-throughput.py` for the remainder.

@@ -300,11 +300,14 @@ func TestRecoveryFromOutdatedControllerReplicaKeepsNewestSettings(t *testing.T) 
 		if _, err := c.getAgent().Recover(c.ctx, request); err != nil {
 			c.Fatal(err)
 		}
-		c.sleep(3 * time.Minute)
+		c.sleep(settingsListDelay + time.Minute)
 		c.expectRetention(0)
 		c.checkSessions(1)
 	})
 }
+
+// settingsListDelay outlasts the retention period for which a recovery suspends expiry.
+const settingsListDelay = 10 * time.Minute
 
 // slowSettingsStore delays the listing of the settings.
 type slowSettingsStore struct {
@@ -314,7 +317,7 @@ type slowSettingsStore struct {
 
 func (s slowSettingsStore) List(ctx context.Context, prefix, startAfter string) ([]objstore.ObjectInfo, bool, error) {
 	if prefix == "settings/" {
-		if err := sched.Sleep(ctx, s.machine.process, 2*time.Minute); err != nil {
+		if err := sched.Sleep(ctx, s.machine.process, settingsListDelay); err != nil {
 			return nil, false, err
 		}
 	}
