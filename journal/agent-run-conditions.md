@@ -49,8 +49,16 @@ run's would refuse ordinary calls, which is why Python requires a trace.
 Only the last was built. An append in the gap between the two calls is still refused, and a deletion in it does not stop the summary.
 
 Python's wrapper does not check that the model has seen what it removes, so a resumed run must know what it has read. The items after its call show the
-appends of the pause, and a marker shows those before it. A marker at every pause would be exact, also for a lone assistant message, but would put a
-control message into every session with an approval.
+appends of the pause, and a marker shows those before it.
+
+| Option for the items after the call | Result |
+| --- | --- |
+| Count an assistant message or a tool's item as the run's own | The first design. It [lost another caller's lone item](bug-resumed-run-compaction-removes-lone-item.md). |
+| Count all as unread | Safe, but a single caller with parallel calls could not compact. |
+| A call marker at every pause | Exact, but every session with an approval gets a control message, and that marker would stand for a popped call. |
+| **Count all as unread, except those before a pause marker, which a single, final call does not need** | Chosen. A missing marker can only refuse a compaction. |
+
+The first and the last were built.
 
 ### What the framework does not reveal
 

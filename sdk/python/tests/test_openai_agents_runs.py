@@ -248,6 +248,103 @@ async def test_resumed_run_stores_its_turn_but_removes_no_unread_item(session, o
     assert (await other_session.get_items())[:-2] == items
 
 
+def create_call(call_id, name="pay"):
+    return ResponseFunctionToolCall(type="function_call", call_id=call_id, name=name, arguments="{}")
+
+
+class BatchModel(InterruptedModel):
+    """Each of its outputs is the list of the items of one response."""
+
+    async def get_response(self, *args, **kwargs):
+        return agents.ModelResponse(next(self.outputs), agents.Usage(), "response")
+
+
+async def run_with_approvals(session, output, action=do_nothing, compacts_at_pause=False, is_streamed=False):
+    """Approve one call of `output` at each pause, and await `action` during the first pause."""
+
+    @agents.function_tool(needs_approval=True)
+    def pay() -> str:
+        return "paid"
+
+    @agents.function_tool
+    def search() -> str:
+        return "found"
+
+    async def run_agent(run_input, should_compact):
+        wrapping_session = wrap_session(session, should_compact=should_compact)
+        if not is_streamed:
+            return await agents.Runner.run(agent, run_input, session=wrapping_session)
+        result = agents.Runner.run_streamed(agent, run_input, session=wrapping_session)
+        async for _ in result.stream_events():
+            pass
+        return result
+
+    model = BatchModel([output, [create_answer("reply")]], do_nothing)
+    agent = agents.Agent(name="test", model=model, tools=[pay, search])
+    result = await run_agent("question", compacts_at_pause)
+    await action()
+    while result.interruptions:
+        state = await agents.RunState.from_string(agent, result.to_state().to_string())
+        state.approve(state.get_interruptions()[0])
+        result = await run_agent(state, True)
+
+
+PAUSE_OUTPUTS = {
+    "call": [create_call("1")],
+    "call and message": [create_call("1"), create_answer("comment")],
+    "call and executed call": [create_call("1"), create_call("2", "search")],
+    "three calls": [create_call("1"), create_call("2"), create_call("3")],
+}
+LONE_ITEMS = {
+    "message": {"role": "assistant", "content": "unread"},
+    "call": create_call("other").model_dump(exclude_unset=True),
+    "result": {"type": "function_call_output", "call_id": "other", "output": "unread"},
+}
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("compacts_at_pause", [False, True])
+@pytest.mark.parametrize("output_name", PAUSE_OUTPUTS)
+async def test_resumed_run_compacts_its_own_items(session, output_name, compacts_at_pause, is_streamed):
+    await run_with_approvals(session, PAUSE_OUTPUTS[output_name], do_nothing, compacts_at_pause, is_streamed)
+    assert await session.get_items() == [SUMMARY]
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("compacts_at_pause", [False, True])
+@pytest.mark.parametrize("output_name", PAUSE_OUTPUTS)
+@pytest.mark.parametrize("item_name", LONE_ITEMS)
+async def test_resumed_run_keeps_a_lone_item(
+    session, other_session, item_name, output_name, compacts_at_pause, is_streamed
+):
+    add_item = functools.partial(other_session.add_items, [LONE_ITEMS[item_name]])
+    with pytest.raises(qcommit.HistoryChangedError, match="removed no item"):
+        await run_with_approvals(session, PAUSE_OUTPUTS[output_name], add_item, compacts_at_pause, is_streamed)
+    assert LONE_ITEMS[item_name] in await other_session.get_items()
+
+
+async def test_resumed_run_keeps_the_pause_of_a_run_with_the_same_call_id(session, other_session):
+    with pytest.raises(qcommit.HistoryChangedError, match="removed no item"):
+        await run_with_approvals(session, [create_call("1")], lambda: pause_run(other_session, should_compact=False))
+
+
+async def test_resumed_run_that_answers_no_call_removes_no_item(session, other_session):
+    agent = agents.Agent(name="test", model=IdentifyingModel([create_answer("reply")], do_nothing))
+    state = agents.RunState(agents.RunContextWrapper(None), "question", agent)
+    with pytest.raises(qcommit.HistoryChangedError, match="removed no item"):
+        await agents.Runner.run(agent, state, session=wrap_session(session))
+    assert SECRET in await other_session.get_items()
+
+
+async def test_pause_marker_does_not_stand_for_a_popped_call(session, other_session):
+    async def pop_items():
+        for _ in range(2):
+            await other_session.pop_item()
+
+    with pytest.raises(qcommit.HistoryChangedError, match="lacks the tool calls"):
+        await run_with_approvals(session, PAUSE_OUTPUTS["call and message"], pop_items)
+
+
 async def test_compaction_at_a_pause_removes_no_unread_item(session, other_session):
     with pytest.raises(qcommit.HistoryChangedError, match="removed no item"):
         await pause_run(session, lambda: other_session.add_items([OTHER]))

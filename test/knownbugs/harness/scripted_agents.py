@@ -4,10 +4,9 @@ from types import SimpleNamespace
 
 import agents
 from agents.memory import OpenAIResponsesCompactionSession
-from openai.types.responses import ResponseFunctionToolCall, ResponseOutputMessage, ResponseOutputText
+from openai.types.responses import ResponseOutputMessage, ResponseOutputText
 
 agents.set_tracing_disabled(True)
-CALL = ResponseFunctionToolCall(type="function_call", call_id="1", name="pay", arguments="{}")
 REPLY_TEXT = ResponseOutputText(type="output_text", text="reply", annotations=[])
 REPLY = ResponseOutputMessage(id="1", type="message", role="assistant", status="completed", content=[REPLY_TEXT])
 
@@ -23,13 +22,8 @@ class ScriptedModel(agents.Model):
         raise NotImplementedError
 
 
-@agents.function_tool(needs_approval=True)
-def pay() -> str:
-    return "paid"
-
-
 def create_agent(*outputs):
-    return agents.Agent(name="test", model=ScriptedModel(outputs), tools=[pay])
+    return agents.Agent(name="test", model=ScriptedModel(outputs))
 
 
 def wrap_session(session, should_compact):

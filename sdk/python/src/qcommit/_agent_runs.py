@@ -36,7 +36,7 @@ class RunView:
     is_resuming: bool = False
     # Such a session reads once. A second read starts another run.
     has_read_since_append: bool = False
-    # The tool calls without a result in the run's last append.
+    # The tool calls without a result in the run's last append, and those of its pause that this append has left open.
     pending_call_ids: set[str] = field(default_factory=set)
     # The control messages for the summary of the history that the run has cleared, until its next append.
     continuation: list[bytes] = field(default_factory=list)

@@ -17,6 +17,7 @@ from ._agent_runs import RunView, RunViews, Wrapper, is_agent_call, is_run_call
 from ._agent_tool_calls import (
     encode_continuation,
     encode_markers,
+    encode_pause,
     find_answered_call_ids,
     find_pending_call_ids,
     inspect_pause,
@@ -123,12 +124,13 @@ class QCommitSession(SessionABC):
             if view is None:
                 await self._store.write_messages(messages, "append")
                 return
-            view.pending_call_ids = find_pending_call_ids(decoded_items)
+            undecided_ids = view.pending_call_ids - call_ids if call_ids else set()
+            view.pending_call_ids = undecided_ids | find_pending_call_ids(decoded_items)
             continuation, view.continuation = view.continuation, []
             if has_summary and view.next_index == 0:
                 write = functools.partial(self._prepend_messages, messages + continuation)
             else:
-                write = functools.partial(self._append_in_run, view, messages)
+                write = functools.partial(self._append_in_run, view, messages, decoded_items)
             await self._write_in_run(view, write, messages)
 
         await self._run_write(append_messages)
@@ -242,16 +244,20 @@ class QCommitSession(SessionABC):
         view.apply_history(history)
 
     async def _start_view(self, view: RunView, call_ids: set[str]) -> None:
-        """The session must still have the tool calls that a resumed run answers."""
+        """The session must still have the tool calls that a resumed run answers. Without any, it has read no item."""
         history = await self._store.read_history(None if call_ids else 0)
-        missing_ids, has_unread_items = inspect_pause(history, call_ids)
+        missing_ids, pending_ids, has_unread_items = inspect_pause(history, call_ids)
         if missing_ids:
             raise self._create_error(f"lacks the tool calls {sorted(missing_ids)}, which the resumed run answers")
         view.apply_history(history)
-        view.has_unread_changes = has_unread_items
+        if call_ids:
+            view.pending_call_ids, view.has_unread_changes = pending_ids, has_unread_items
 
-    async def _append_in_run(self, view: RunView, messages: list[bytes], expected_version: int | None) -> CommitResult:
-        markers = encode_markers(view.pending_call_ids, True) if view.has_unread_changes else []
+    async def _append_in_run(
+        self, view: RunView, messages: list[bytes], items: list[Any], expected_version: int | None
+    ) -> CommitResult:
+        call_ids = view.pending_call_ids
+        markers = encode_markers(call_ids, True) if view.has_unread_changes else encode_pause(call_ids, items)
         return await self._store.write_messages(messages + markers, "append", expected_version)
 
     async def _prepend_messages(self, messages: list[bytes], expected_version: int | None) -> CommitResult:
