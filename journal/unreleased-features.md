@@ -9,6 +9,9 @@ failed only now and then. Their commits are lost, but the last tree is `94fc8cef
 | Drop the tree | Rejected: it has fixes and speed-ups that apply without the features |
 | Keep the tree in the history, and carry over single changes | Chosen. `git diff 3728e5f 94fc8cef -- PATH` shows them. |
 
+Carried over so far are the fixes of the retry rules, the orphan search, the feed, `last_commit_time`, repeated promotions and five unstable tests. Its speed-ups are not.
+Neither is its fix of `/readyz` without a controller leader, which relies on its `status --safe-to-stop` to protect a rollout.
+
 ## The two failures
 
 - `TestRestoreUsesManifestCopyThatNamesAMissingObject` deleted only the last data object. After an election during the flush, that was the upload of an
